@@ -66,7 +66,7 @@ func runBenchmarkServer(encoded string) error {
 		for completeRead := range queue {
 			for startedAt := time.Now(); time.Since(startedAt) < options.ReadCost; {
 			}
-			completeRead()
+			backend.Submit(func(api.Operations) { completeRead() })
 		}
 	}()
 	server, err := Start(Config{

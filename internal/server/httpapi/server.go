@@ -98,7 +98,6 @@ func (server *Server) bindListeners(lifetime context.Context, config Config, wra
 	server.public, err = listener.Bind(lifetime, listener.Config{
 		Address: config.PublicListen, TLSFiles: config.PublicTLS, Logger: config.Logger, UseNetHTTP: config.UseNetHTTP,
 		MaxConnections: cmp.Or(config.MaxConnections, listener.GetDefaultMaxConnections(config.MemoryLimit)),
-		ReadRefusal:    listener.NewReadRefusal(node.ClusterID, server.metrics),
 		MemoryLimit:    config.MemoryLimit,
 		Handler:        wrapHandler(publicHandler),
 	})

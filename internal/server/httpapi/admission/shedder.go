@@ -19,12 +19,15 @@ type Shedder struct {
 	// IsClusterOverloaded is set while a refused read would probably be refused by other nodes too.
 	IsClusterOverloaded atomic.Bool
 
+	// hasLimit is false in nearly every node, whose reads then need no mutex.
+	hasLimit        atomic.Bool
+	newRefusalCount atomic.Int64
+
 	mutex     sync.Mutex
 	freeCount int
 	// refusalCount counts from the last SetFreeCount or probe.
 	refusalCount       int
 	probeAt, expiresAt time.Time
-	newRefusalCount    int
 }
 
 // SetFreeCount replaces the count, which may be negative.
@@ -33,14 +36,25 @@ func (shedder *Shedder) SetFreeCount(count int, now time.Time) {
 	defer shedder.mutex.Unlock()
 	shedder.resetCounts(count, now)
 	shedder.expiresAt = now.Add(countLifetime)
+	shedder.hasLimit.Store(true)
 }
 
-// TryTakeSlot reports whether a slot was free. The next SetFreeCount returns it.
+// RemoveLimit admits all reads until the next SetFreeCount.
+func (shedder *Shedder) RemoveLimit() {
+	if shedder.hasLimit.Load() {
+		shedder.hasLimit.Store(false)
+	}
+}
+
+// TryTakeSlot reports whether a slot was free, and otherwise counts a refusal. The next SetFreeCount returns the slot.
 func (shedder *Shedder) TryTakeSlot(now time.Time) bool {
+	if !shedder.hasLimit.Load() {
+		return true
+	}
 	shedder.mutex.Lock()
 	defer shedder.mutex.Unlock()
 	if shedder.isFull(now) {
-		shedder.newRefusalCount++
+		shedder.countRefusal()
 		return false
 	}
 	if shedder.freeCount--; shedder.freeCount < 0 {
@@ -53,24 +67,34 @@ func (shedder *Shedder) TryTakeSlot(now time.Time) bool {
 func (shedder *Shedder) IsFull(now time.Time) bool {
 	shedder.mutex.Lock()
 	defer shedder.mutex.Unlock()
-	return shedder.isFull(now)
+	return shedder.hasLimit.Load() && shedder.isFull(now)
 }
 
-// CountRefusal counts one refusal, and returns their number since the last SetFreeCount or probe.
-func (shedder *Shedder) CountRefusal() int {
+// CountRefusal counts a refusal that did not come from TryTakeSlot.
+func (shedder *Shedder) CountRefusal() {
 	shedder.mutex.Lock()
 	defer shedder.mutex.Unlock()
+	shedder.countRefusal()
+}
+
+func (shedder *Shedder) countRefusal() {
 	shedder.refusalCount++
-	shedder.newRefusalCount++
+	shedder.newRefusalCount.Add(1)
+}
+
+// GetRefusalCount returns the number of refusals since the last SetFreeCount or probe.
+func (shedder *Shedder) GetRefusalCount() int {
+	shedder.mutex.Lock()
+	defer shedder.mutex.Unlock()
 	return shedder.refusalCount
 }
 
-// TakeNewRefusalCount returns the number of calls of CountRefusal, and of failures of TryTakeSlot, since its last call.
-func (shedder *Shedder) TakeNewRefusalCount() (count int) {
-	shedder.mutex.Lock()
-	defer shedder.mutex.Unlock()
-	count, shedder.newRefusalCount = shedder.newRefusalCount, 0
-	return count
+// TakeNewRefusalCount returns the number of refusals since its last call.
+func (shedder *Shedder) TakeNewRefusalCount() int {
+	if shedder.newRefusalCount.Load() == 0 {
+		return 0
+	}
+	return int(shedder.newRefusalCount.Swap(0))
 }
 
 func (shedder *Shedder) isFull(now time.Time) bool {

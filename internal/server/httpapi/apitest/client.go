@@ -108,7 +108,7 @@ func (client *Client) HoldReads() <-chan func() {
 	held := make(chan func(), MaxHeldReads)
 	client.ConfigureBackend(func() {
 		client.Backend.OnRead = func(_ api.ReadRequest, done func(api.ReadResult, error)) {
-			held <- func() { done(api.ReadResult{Version: 1, Value: []byte("v")}, nil) }
+			held <- func() { client.ConfigureBackend(func() { done(api.ReadResult{Version: 1, Value: []byte("v")}, nil) }) }
 		}
 	})
 	return held

@@ -1,11 +1,13 @@
 package listener
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
-	"log/slog"
+	"io"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -13,97 +15,179 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
-// FastHTTPAdapter serves HTTP/1.1 connections. Reading a request, running the handler and writing the
-// response all happen on the connection's goroutine.
-type FastHTTPAdapter struct {
-	handler     Handler
-	server      *fasthttp.Server
-	readRefusal *ReadRefusal
+// http1Stream serves an HTTP/1.1 connection on one goroutine. It uses the parser of fasthttp, but not its server, whose
+// deadlines, URI normalization and response headers cost more than the rest of a read. See journal/request-overhead.md.
+type http1Stream struct {
+	stream     net.Conn
+	connection *Connection
+	handler    Handler
+	reader     *bufio.Reader
+	parsed     fasthttp.Request
+	// receiveDeadline is that of the current request, and zero between requests, where the table applies idleTimeout.
+	// Most requests arrive in one piece, so the socket gets the deadline only if it must be read again.
+	receiveDeadline time.Time
+	hasReadDeadline bool
 }
 
-// NewFastHTTPAdapter returns an adapter that answers with refusal while no read slot is free.
-func NewFastHTTPAdapter(handler Handler, refusal *ReadRefusal, logger *slog.Logger) *FastHTTPAdapter {
-	adapter := &FastHTTPAdapter{handler: handler, readRefusal: refusal}
-	adapter.server = &fasthttp.Server{
-		Handler:       func(ctx *fasthttp.RequestCtx) { adapter.serveRequest(ctx, false) },
-		ExpectHandler: func(ctx *fasthttp.RequestCtx) int { return adapter.serveRequest(ctx, true) },
-		ErrorHandler:  serveParseError,
-		ConnState: func(stream net.Conn, state fasthttp.ConnState) {
-			if wrapper, isWrapper := stream.(*sheddingStream); isWrapper && state != fasthttp.StateNew {
-				wrapper.isBetweenRequests = state == fasthttp.StateIdle
-			}
-			if state == fasthttp.StateIdle || state == fasthttp.StateClosed {
-				finishFastHTTPRequest(getConnection(stream))
-			}
-		},
-		Logger:         slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
-		ReadBufferSize: maxHeaderSize,
-		// A 1 KB value and its headers fit into one write.
-		WriteBufferSize: 2 << 10,
-		ReadTimeout:     transferTimeout,
-		WriteTimeout:    transferTimeout,
-		IdleTimeout:     idleTimeout,
-		// With streaming, this only limits what is read before the handler has checked the token.
-		StreamRequestBody:            true,
-		MaxRequestBodySize:           1,
-		DisablePreParseMultipartForm: true,
-		// Without this, a parse error quotes the request, which may contain a token.
-		SecureErrorLogMessage: true,
-		NoDefaultServerHeader: true,
-		NoDefaultContentType:  true,
-	}
-	return adapter
-}
-
-// ServeConnection returns when stream, a Connection or a TLS stream over one, is closed.
-func (adapter *FastHTTPAdapter) ServeConnection(stream net.Conn) {
-	wrapper := &sheddingStream{Conn: stream, connection: getConnection(stream), refusal: adapter.readRefusal, isBetweenRequests: true}
-	// An error means that the client went away or has been sent an error response.
-	_ = adapter.server.ServeConn(wrapper)
-}
-
-func (adapter *FastHTTPAdapter) serveRequest(ctx *fasthttp.RequestCtx, isBodyWithheld bool) (status int) {
-	connection := getConnection(ctx.Conn())
-	isContinued := connection.requestCount.Load() > 0
-	if !isContinued {
-		connection.startRequest()
-	}
-	if hasAmbiguousFraming(&ctx.Request.Header) {
-		serveParseError(ctx, errAmbiguousFraming)
-		ctx.SetConnectionClose()
-		return ctx.Response.StatusCode()
-	}
-	request := Request{
-		Origin:         Origin{Connection: connection, ArrivedAt: time.Now()},
-		Method:         string(ctx.Method()),
-		Target:         ctx.Request.Header.RequestURI(),
-		Headers:        fastHTTPHeaders{&ctx.Request.Header},
-		ContentLength:  ctx.Request.Header.ContentLength(),
-		Body:           ctx.RequestBodyStream(),
-		IsBodyWithheld: isBodyWithheld,
-		IsContinued:    isContinued,
-	}
-	// fasthttp uses -1 for a chunked body, and -2 for a request with no framing header and thus no body.
-	if request.ContentLength < -1 || request.ContentLength == 0 {
-		request.ContentLength, request.Body = 0, http.NoBody
-	}
-	response := adapter.handler.ServeRequest(&request)
-	if response.Status == http.StatusContinue {
-		renewWriteDeadline(ctx)
-		return response.Status
-	}
-	connection.onResponseSent = response.OnSent
-	if request.hasUnreadBody() {
-		connection.hasUnreadInput.Store(true)
-	}
-	if request.hasUnreadBody() || connection.table.isDraining.Load() {
-		ctx.SetConnectionClose()
-	}
-	encodeFastHTTPResponse(&response, &ctx.Response)
-	return response.Status
-}
+var http1Streams = sync.Pool{New: func() any {
+	created := new(http1Stream)
+	created.reader = bufio.NewReaderSize(created, maxHeaderSize)
+	return created
+}}
 
 var errAmbiguousFraming = errors.New("the headers do not determine the length of the body")
+
+// ServeHTTP1 passes the requests of stream, a Connection or a TLS stream over one, to handler. It closes stream.
+func ServeHTTP1(stream net.Conn, handler Handler) {
+	s := http1Streams.Get().(*http1Stream)
+	s.stream, s.connection, s.handler = stream, getConnection(stream), handler
+	s.receiveDeadline, s.hasReadDeadline = time.Now().Add(transferTimeout), false
+	for s.serveNextRequest() && s.clearReadDeadline() == nil {
+	}
+	_ = stream.Close()
+	s.stream, s.connection, s.handler = nil, nil, nil
+	s.reader.Reset(s)
+	s.parsed.Reset()
+	http1Streams.Put(s)
+}
+
+// Read implements io.Reader for reader.
+func (s *http1Stream) Read(buffer []byte) (int, error) {
+	if !s.hasReadDeadline && !s.receiveDeadline.IsZero() {
+		if err := s.stream.SetReadDeadline(s.receiveDeadline); err != nil {
+			return 0, err
+		}
+		s.hasReadDeadline = true
+	}
+	return s.stream.Read(buffer)
+}
+
+func (s *http1Stream) clearReadDeadline() error {
+	if s.receiveDeadline = (time.Time{}); !s.hasReadDeadline {
+		return nil
+	}
+	s.hasReadDeadline = false
+	return s.stream.SetReadDeadline(time.Time{})
+}
+
+// serveNextRequest reports whether the connection can carry another request.
+func (s *http1Stream) serveNextRequest() (isReusable bool) {
+	if _, err := s.reader.Peek(1); err != nil {
+		// Between requests, a client would take an error response for the answer to its next one.
+		if isFirst := !s.receiveDeadline.IsZero(); isFirst {
+			s.sendReceiveError(err)
+		}
+		return false
+	}
+	arrivedAt, header := time.Now(), &s.parsed.Header
+	if s.receiveDeadline.IsZero() {
+		s.receiveDeadline = arrivedAt.Add(transferTimeout)
+	}
+	if err := s.readHeader(); err != nil {
+		s.sendReceiveError(err)
+		return false
+	}
+	if s.hasReadDeadline {
+		arrivedAt = time.Now()
+	}
+	// fasthttp uses -1 for a chunked body, and -2 for a request with no framing header and thus no body.
+	request := &Request{
+		Origin: Origin{Connection: s.connection, ArrivedAt: arrivedAt},
+		Method: getMethod(header), Target: header.RequestURI(), Headers: fastHTTPHeaders{header},
+		Body: http.NoBody, IsBodyWithheld: s.parsed.MayContinue(),
+	}
+	if length := header.ContentLength(); length >= -1 {
+		request.ContentLength = length
+	}
+	return s.serveRequest(request) && !s.connection.table.isDraining.Load()
+}
+
+func (s *http1Stream) readHeader() error {
+	header := &s.parsed.Header
+	header.EnableNormalizing()
+	if err := header.Read(s.reader); err != nil {
+		return err
+	}
+	// The names that were received are canonical now, and so are those that handlers look up.
+	header.DisableNormalizing()
+	if hasAmbiguousFraming(header) {
+		return errAmbiguousFraming
+	}
+	return nil
+}
+
+func (s *http1Stream) serveRequest(request *Request) (isReusable bool) {
+	if !request.IsBodyWithheld && !s.openBody(request) {
+		return false
+	}
+	s.connection.startRequest()
+	defer s.connection.finishRequest()
+	header, response := &s.parsed.Header, s.handler.ServeRequest(request)
+	if response.Status == http.StatusContinue {
+		if _, err := io.WriteString(s.stream, "HTTP/1.1 100 Continue\r\n\r\n"); err != nil || !s.openBody(request) {
+			return false
+		}
+		request = &Request{
+			Origin: Origin{Connection: s.connection, ArrivedAt: time.Now()}, IsContinued: true,
+			Method: request.Method, Target: header.RequestURI(), Headers: fastHTTPHeaders{header}, ContentLength: request.ContentLength, Body: request.Body,
+		}
+		response = s.handler.ServeRequest(request)
+	}
+	if response.OnSent != nil {
+		defer response.OnSent()
+	}
+	if request.hasUnreadBody() {
+		s.connection.hasUnreadInput.Store(true)
+	}
+	return sendHTTP1Response(s.stream, &response, http1Framing{
+		isHTTP10: !header.IsHTTP11(), omitsBody: request.Method == http.MethodHead,
+		isLast: header.ConnectionClose() || request.IsBodyWithheld || request.hasUnreadBody() || s.connection.table.isDraining.Load(),
+	})
+}
+
+// openBody sets request.Body, and returns false if it has answered with an error instead. It waits for one byte of a body
+// of known length. The rest is read only once the handler has checked the token.
+func (s *http1Stream) openBody(request *Request) bool {
+	if request.ContentLength == 0 {
+		return true
+	}
+	s.parsed.ResetBody()
+	const prefetchSize, parsesMultipartForm = 1, false
+	if err := s.parsed.ContinueReadBodyStream(s.reader, prefetchSize, parsesMultipartForm); err != nil {
+		s.sendReceiveError(err)
+		return false
+	}
+	if request.Body = s.parsed.BodyStream(); s.hasReadDeadline {
+		request.ArrivedAt = time.Now()
+	}
+	return true
+}
+
+// sendReceiveError never passes on the text of err, which may quote a token.
+func (s *http1Stream) sendReceiveError(err error) {
+	if err == io.EOF || errors.Is(err, net.ErrClosed) { //nolint:errorlint // The parser wraps an EOF within a request.
+		return
+	}
+	problem := getReceiveProblem(err)
+	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
+		problem = publicapi.ErrHeaderTooLarge.WithDetail("the limit is %d bytes", maxHeaderSize)
+	}
+	s.connection.hasUnreadInput.Store(true)
+	response := NewProblemResponse(problem)
+	sendHTTP1Response(s.stream, &response, http1Framing{isLast: true})
+}
+
+// getMethod allocates no string for the frequent methods.
+func getMethod(header *fasthttp.RequestHeader) string {
+	switch {
+	case header.IsGet():
+		return http.MethodGet
+	case header.IsPut():
+		return http.MethodPut
+	default:
+		return string(header.Method())
+	}
+}
 
 // hasAmbiguousFraming detects the requests for which fasthttp could take a part of the body for the whole: one with
 // "Transfer-Encoding: identity", one with both framing headers (RFC 9112, section 6.3), and an HTTP/1.0 upload
@@ -128,69 +212,6 @@ func hasRawHeader(header *fasthttp.RequestHeader, prefix string) bool {
 		}
 	}
 	return false
-}
-
-// finishFastHTTPRequest runs after the response has been written, or has failed to be.
-func finishFastHTTPRequest(connection *Connection) {
-	if connection.requestCount.Load() == 0 {
-		return
-	}
-	if connection.onResponseSent != nil {
-		connection.onResponseSent()
-		connection.onResponseSent = nil
-	}
-	connection.finishRequest()
-	if connection.table.isDraining.Load() {
-		_ = connection.Close()
-	}
-}
-
-func serveParseError(ctx *fasthttp.RequestCtx, err error) {
-	problem := getReceiveProblem(err)
-	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
-		problem = publicapi.ErrHeaderTooLarge.WithDetail("the limit is %d bytes", maxHeaderSize)
-	}
-	getConnection(ctx.Conn()).hasUnreadInput.Store(true)
-	renewWriteDeadline(ctx)
-	response := NewProblemResponse(problem)
-	encodeFastHTTPResponse(&response, &ctx.Response)
-}
-
-// renewWriteDeadline precedes 100 Continue and a parse error. fasthttp renews the deadline only after its main
-// handler, so it has expired on a connection that was idle.
-func renewWriteDeadline(ctx *fasthttp.RequestCtx) {
-	// An error means a closed socket.
-	_ = ctx.Conn().SetWriteDeadline(time.Now().Add(transferTimeout))
-}
-
-func encodeFastHTTPResponse(response *Response, encoded *fasthttp.Response) {
-	encoded.SetStatusCode(response.Status)
-	// Normalization would spell ETag as Etag.
-	encoded.Header.DisableNormalizing()
-	response.visitHeaders(encoded.Header.Add)
-	if response.BodyStream != nil {
-		encoded.SetBodyStream(response.BodyStream, -1)
-		return
-	}
-	encoded.SetBodyRaw(response.Body)
-	encoded.Header.SetContentLength(max(len(response.Body), response.OmittedBodySize))
-}
-
-// formatConnectionRefusal returns the response to a connection that exceeds the limit.
-func formatConnectionRefusal() []byte {
-	return formatRefusal(publicapi.ErrOverloaded.WithDetail("the node has too many connections"), Header{"Connection", "close"})
-}
-
-// formatRefusal returns an HTTP/1.1 response with problem, whose status must be 503.
-func formatRefusal(problem *publicapi.Problem, extraHeaders ...Header) []byte {
-	response := NewProblemResponse(problem)
-	response.ExtraHeaders = append(response.ExtraHeaders, extraHeaders...)
-	var encoded bytes.Buffer
-	encoded.WriteString("HTTP/1.1 503 Service Unavailable\r\nContent-Length: " + response.formatContentLength() + "\r\n")
-	response.visitHeaders(func(name, value string) { encoded.WriteString(name + ": " + value + "\r\n") })
-	encoded.WriteString("\r\n")
-	encoded.Write(response.Body)
-	return encoded.Bytes()
 }
 
 type fastHTTPHeaders struct{ header *fasthttp.RequestHeader }

@@ -129,9 +129,9 @@ func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest
 		defer response.OnSent()
 	}
 	headers := writer.Header()
-	response.visitHeaders(func(name, value string) { headers[name] = []string{value} })
-	if response.Status != http.StatusNotModified && response.Status != http.StatusNoContent && response.BodyStream == nil {
-		headers.Set("Content-Length", response.formatContentLength())
+	for line := range strings.Lines(string(response.appendFields(make([]byte, 0, 512)))) {
+		name, value, _ := strings.Cut(strings.TrimSuffix(line, "\r\n"), ": ")
+		headers[name] = []string{value}
 	}
 	if request.hasUnreadBody() && httpRequest.ProtoMajor == 1 {
 		connection.hasUnreadInput.Store(true)

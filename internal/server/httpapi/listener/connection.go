@@ -56,15 +56,10 @@ type Connection struct {
 	hasHadRequest, hasUploaded atomic.Bool
 	// hasUnreadInput makes Close linger. isDrainedByNetHTTP exempts the connection from startDrain.
 	hasUnreadInput, isDrainedByNetHTTP atomic.Bool
-	// onResponseSent belongs to the goroutine that serves the connection with fasthttp.
-	onResponseSent func()
 }
 
 // getConnection returns the connection under a stream that a listener passed to an adapter.
 func getConnection(stream net.Conn) *Connection {
-	if wrapper, isWrapper := stream.(*sheddingStream); isWrapper {
-		return wrapper.connection
-	}
 	if tlsStream, isTLS := stream.(*tls.Conn); isTLS {
 		stream = tlsStream.NetConn()
 	}

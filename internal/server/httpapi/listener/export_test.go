@@ -37,6 +37,3 @@ func (listener *Listener) EvictFirstConnection() *Connection {
 	table.evict(evicted)
 	return evicted
 }
-
-// DisableDateHeader avoids a goroutine that never ends, which synctest forbids.
-func (adapter *FastHTTPAdapter) DisableDateHeader() { adapter.server.NoDefaultDate = true }

@@ -36,7 +36,7 @@ func startFixture(t testing.TB, config fixtureConfig, modifications ...func(*lis
 	bound, err := listener.Bind(t.Context(), listener.Config{
 		Address: "127.0.0.1:0", TLSFiles: config.TLS, UseNetHTTP: config.UseNetHTTP,
 		MaxConnections: cmp.Or(config.MaxConnections, listener.GetDefaultMaxConnections(0)),
-		Handler:        newPublicHandler(t, backend, metrics), ReadRefusal: listener.NewReadRefusal("", metrics), Logger: slog.New(slog.DiscardHandler),
+		Handler:        newPublicHandler(t, backend, metrics), Logger: slog.New(slog.DiscardHandler),
 	})
 	apitest.RequireNoError(t, err)
 	for _, modify := range modifications {

@@ -11,14 +11,15 @@ import (
 	"log/slog"
 	"net"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 const acceptRetryDelay = 100 * time.Millisecond
 
-// Config configures a Listener. ReadRefusal is required unless UseNetHTTP is set.
+// Config configures a Listener.
 type Config struct {
 	Address        string
-	ReadRefusal    *ReadRefusal
 	TLSFiles       TLSFiles
 	MaxConnections int
 	MemoryLimit    int64
@@ -34,7 +35,6 @@ type Listener struct {
 	tlsConfig   *tls.Config
 	connections *ConnectionTable
 	yielder     *pollerYielder
-	fastHTTP    *FastHTTPAdapter
 	netHTTP     *netHTTPAdapter
 }
 
@@ -64,7 +64,6 @@ func Bind(ctx context.Context, config Config) (*Listener, error) {
 		tlsConfig:   tlsConfig,
 		connections: connections,
 		yielder:     yielder,
-		fastHTTP:    NewFastHTTPAdapter(config.Handler, config.ReadRefusal, config.Logger),
 		netHTTP:     newNetHTTPAdapter(config.Handler, socket.Addr(), GetRequestMemorySize(config.MemoryLimit)/memoryPerStream, config.Logger),
 	}, nil
 }
@@ -83,7 +82,7 @@ func (listener *Listener) Start() {
 }
 
 func (listener *Listener) acceptConnections() {
-	refusal := formatConnectionRefusal()
+	refusal := NewProblemResponse(publicapi.ErrOverloaded.WithDetail("the node has too many connections"))
 	isFailing := false
 	for {
 		socket, err := listener.socket.Accept()
@@ -99,12 +98,12 @@ func (listener *Listener) acceptConnections() {
 			continue
 		}
 		isFailing = false
-		listener.admitConnection(wrapSocket(socket), refusal)
+		listener.admitConnection(wrapSocket(socket), &refusal)
 	}
 }
 
 // admitConnection serves or closes socket. The send buffer of a new socket is empty, so a write of a refusal does not block.
-func (listener *Listener) admitConnection(socket net.Conn, plaintextRefusal []byte) {
+func (listener *Listener) admitConnection(socket net.Conn, plaintextRefusal *Response) {
 	table := listener.connections
 	switch {
 	// After an overload, the accept queue holds seconds of requests whose clients have timed out.
@@ -120,7 +119,7 @@ func (listener *Listener) admitConnection(socket net.Conn, plaintextRefusal []by
 			return
 		}
 		if listener.tlsConfig == nil {
-			_, _ = socket.Write(plaintextRefusal)
+			sendHTTP1Response(socket, plaintextRefusal, http1Framing{isLast: true})
 		}
 	}
 	_ = socket.Close()
@@ -140,7 +139,7 @@ func (listener *Listener) serveConnection(connection *Connection) {
 	if listener.config.UseNetHTTP || connection.isHTTP2 {
 		listener.netHTTP.serveConnection(stream)
 	} else {
-		listener.fastHTTP.ServeConnection(stream)
+		ServeHTTP1(stream, listener.config.Handler)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -17,7 +18,7 @@ type Handler interface {
 	ServeRequest(request *Request) Response
 }
 
-// Request is independent of the server library. Its slices are valid only until the handler returns.
+// Request is independent of the server library. Its slices are valid only until the response is sent.
 type Request struct {
 	Origin
 	Method string
@@ -40,7 +41,7 @@ type Request struct {
 
 // HeaderReader gives the header fields of a request.
 type HeaderReader interface {
-	// GetHeader joins repeated fields with commas (RFC 9110, section 5.3).
+	// GetHeader takes a name in canonical form, such as If-Match. It joins repeated fields with commas (RFC 9110, section 5.3).
 	GetHeader(name string) (value []byte, isPresent bool)
 }
 
@@ -57,7 +58,11 @@ type Response struct {
 	OmittedBodySize int
 	// DecodedBodySize, unless zero, is the length of body before its Content-Encoding.
 	DecodedBodySize int
-	ExtraHeaders    []Header
+	// ExtraHeaders may be shared with other responses, so it is only ever appended to.
+	ExtraHeaders []Header
+	// ClusterID and RequestID, unless empty, are the values of their headers. RequestID may be a slice of the request.
+	ClusterID string
+	RequestID []byte
 	// OnSent, unless nil, is called once the body is no longer in use.
 	OnSent func()
 }
@@ -65,30 +70,46 @@ type Response struct {
 // Header is one field of a response.
 type Header struct{ Name, Value string }
 
-// visitHeaders passes every header other than Content-Length and Date to set.
-func (response *Response) visitHeaders(set func(name, value string)) {
+// appendFields appends the header fields in the syntax of HTTP/1.1, except Date and those of the connection.
+func (response *Response) appendFields(encoded []byte) []byte {
 	if response.ContentType != "" {
-		set("Content-Type", response.ContentType)
+		encoded = appendField(encoded, "Content-Type", response.ContentType)
 	}
 	if response.Version != 0 {
-		var buffer [24]byte
-		set("ETag", string(publicapi.AppendETag(buffer[:0], uint64(response.Version))))
+		encoded = append(publicapi.AppendETag(append(encoded, "ETag: "...), uint64(response.Version)), "\r\n"...)
 	}
-	if response.ContentType != "" && response.BodyStream == nil {
-		set(publicapi.SizeHeader, strconv.Itoa(cmp.Or(response.DecodedBodySize, response.OmittedBodySize, len(response.Body))))
+	if response.BodyStream == nil && response.Status != http.StatusNotModified && response.Status != http.StatusNoContent {
+		encoded = appendSizeField(encoded, "Content-Length", max(len(response.Body), response.OmittedBodySize))
 	}
-	set("Cache-Control", "private, no-cache")
-	set("X-Content-Type-Options", "nosniff")
-	// A wildcard is safe because tokens are never cookies: a browser adds no credential by itself.
-	set("Access-Control-Allow-Origin", "*")
-	set("Access-Control-Expose-Headers", "ETag, Retry-After, *")
+	if response.BodyStream == nil && response.ContentType != "" {
+		encoded = appendSizeField(encoded, publicapi.SizeHeader, cmp.Or(response.DecodedBodySize, response.OmittedBodySize, len(response.Body)))
+	}
+	// A wildcard origin is safe because tokens are never cookies: a browser adds no credential by itself.
+	encoded = append(encoded, "Cache-Control: private, no-cache\r\nX-Content-Type-Options: nosniff\r\n"+
+		"Access-Control-Allow-Origin: *\r\nAccess-Control-Expose-Headers: ETag, Retry-After, *\r\n"...)
 	for _, extra := range response.ExtraHeaders {
-		set(extra.Name, extra.Value)
+		encoded = appendField(encoded, extra.Name, extra.Value)
 	}
+	if response.ClusterID != "" {
+		encoded = appendField(encoded, publicapi.ClusterIDHeader, response.ClusterID)
+	}
+	if len(response.RequestID) > 0 {
+		encoded = appendField(encoded, publicapi.RequestIDHeader, response.RequestID)
+	}
+	return encoded
 }
 
-func (response *Response) formatContentLength() string {
-	return strconv.Itoa(max(len(response.Body), response.OmittedBodySize))
+// appendField omits a field whose value has a line break, which would end it early.
+func appendField[Text string | []byte](encoded []byte, name string, value Text) []byte {
+	extended := append(append(append(encoded, name...), ": "...), value...)
+	if field := extended[len(encoded):]; bytes.IndexByte(field, '\n') >= 0 || bytes.IndexByte(field, '\r') >= 0 {
+		return encoded
+	}
+	return append(extended, "\r\n"...)
+}
+
+func appendSizeField(encoded []byte, name string, size int) []byte {
+	return append(strconv.AppendInt(append(append(encoded, name...), ": "...), int64(size), 10), "\r\n"...)
 }
 
 // NewJSONResponse returns document with status 200.
@@ -100,28 +121,36 @@ func NewJSONResponse(document any) Response {
 	return Response{Status: http.StatusOK, ContentType: "application/json", Body: append(body, '\n')}
 }
 
-// overloadedBody is encoded only once, because a flooded node sends little else.
-var overloadedBody = encodeProblem(publicapi.ErrOverloaded)
-
-func encodeProblem(problem *publicapi.Problem) []byte {
-	// A struct of strings and integers always encodes.
-	body, _ := json.Marshal(problem)
-	return append(body, '\n')
-}
+// The responses that a flood can ask for are encoded only once.
+var (
+	overloadedResponse  = encodeProblemResponse(publicapi.ErrOverloaded)
+	keyNotFoundResponse = encodeProblemResponse(publicapi.ErrKeyNotFound)
+)
 
 // NewProblemResponse returns problem with its status and headers.
 func NewProblemResponse(problem *publicapi.Problem) Response {
-	result := Response{Status: problem.Status, ContentType: publicapi.ProblemContentType, Body: overloadedBody}
-	if problem != publicapi.ErrOverloaded {
-		result.Body = encodeProblem(problem)
+	switch problem {
+	case publicapi.ErrOverloaded:
+		return overloadedResponse
+	case publicapi.ErrKeyNotFound:
+		return keyNotFoundResponse
+	default:
+		return encodeProblemResponse(problem)
 	}
-	result.ExtraHeaders = append(make([]Header, 0, 2), Header{publicapi.ProblemHeader, problem.Type})
+}
+
+func encodeProblemResponse(problem *publicapi.Problem) Response {
+	// A struct of strings and integers always encodes.
+	body, _ := json.Marshal(problem)
+	result := Response{Status: problem.Status, ContentType: publicapi.ProblemContentType, Body: append(body, '\n')}
+	result.ExtraHeaders = []Header{{publicapi.ProblemHeader, problem.Type}}
 	switch problem.Type {
 	case publicapi.ErrOverloaded.Type, publicapi.ErrRateLimited.Type, publicapi.ErrShardFull.Type, publicapi.ErrTooManyImports.Type:
 		result.ExtraHeaders = append(result.ExtraHeaders, Header{"Retry-After", "1"})
 	case publicapi.ErrUnauthenticated.Type:
 		result.ExtraHeaders = append(result.ExtraHeaders, Header{"WWW-Authenticate", `Bearer realm="shiftkv"`})
 	}
+	result.ExtraHeaders = slices.Clip(result.ExtraHeaders)
 	return result
 }
 

@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,14 @@ import (
 type RequestMetrics struct {
 	RequestCount atomic.Uint64
 	durations    *prometheus.HistogramVec
+	// observers caches the elements of durations, which hashes its labels under a lock. It is copied on each change.
+	observers atomic.Pointer[[]labeledObserver]
+}
+
+type labeledObserver struct {
+	prometheus.Observer
+	operation string
+	status    int
 }
 
 // NewRequestMetrics returns metrics that are not registered yet.
@@ -25,7 +34,23 @@ func NewRequestMetrics() *RequestMetrics {
 
 // RecordResponse adds a response to the histogram of durations.
 func (metrics *RequestMetrics) RecordResponse(operation string, status int, duration time.Duration) {
-	metrics.durations.WithLabelValues(operation, strconv.Itoa(status)).Observe(duration.Seconds())
+	metrics.getObserver(operation, status).Observe(duration.Seconds())
+}
+
+func (metrics *RequestMetrics) getObserver(operation string, status int) prometheus.Observer {
+	var cached []labeledObserver
+	if observers := metrics.observers.Load(); observers != nil {
+		cached = *observers
+	}
+	for _, observer := range cached {
+		if observer.status == status && observer.operation == operation {
+			return observer.Observer
+		}
+	}
+	// A concurrent addition may be lost, and is then repeated.
+	observer := metrics.durations.WithLabelValues(operation, strconv.Itoa(status))
+	metrics.observers.Store(new(append(slices.Clip(cached), labeledObserver{observer, operation, status})))
+	return observer
 }
 
 // GetCollectors returns the metrics of the requests, and those of connections.

@@ -22,6 +22,8 @@ const (
 
 	maxBurstWait    = 500 * time.Millisecond
 	maxOverloadWait = 100 * time.Millisecond
+	// negligibleAge is too small a part of any timeout to be worth a system call.
+	negligibleAge = 20 * time.Millisecond
 )
 
 var errHandshakeRefused = errors.New("the node has no processor time for a TLS handshake")
@@ -66,25 +68,48 @@ func (request *Request) IsKeyRead() bool {
 	return (request.Method == http.MethodGet || request.Method == http.MethodHead) && isReadTarget(request.Target)
 }
 
+func isReadTarget(target []byte) bool {
+	return bytes.HasPrefix(target, []byte(publicapi.KeyValuePath)) || bytes.HasPrefix(target, []byte(publicapi.BatchPath))
+}
+
+// CountKeys returns the number of keys of a batch, and 1 for any other request. It does not validate them.
+func (request *Request) CountKeys() int {
+	return min(1+bytes.Count(request.Target, []byte("&key=")), publicapi.MaxBatchKeys)
+}
+
 // AdmitRequest moves ArrivedAt back to when the request reached the machine, waits for a turn, and sets IsRefused.
 func (request *Request) AdmitRequest() {
-	connection, age := request.Connection, getInputAge(request.Connection.Conn)
+	connection, table := request.Connection, request.Connection.table
 	hasTurn := connection.hasHandshakeTurn()
-	if !connection.hasHadRequest.Swap(true) {
-		age += connection.handshakeDelay
-	} else {
-		// A pipelined request starts when the one before it ends.
-		age = min(age, connection.getTimeSince(&connection.idleSince, request.ArrivedAt))
+	isFirst := !connection.hasHadRequest.Load() && !connection.hasHadRequest.Swap(true)
+	// The slot precedes the wait. While it stays free, every other read is queued too.
+	if !hasTurn && request.IsKeyRead() && !table.shedder.TryTakeSlot(request.ArrivedAt) {
+		if request.IsRefused = true; table.shedder.GetRefusalCount() > refusalQuantum {
+			// This is a flood. Only the wait matters, which lets the work of peers go first.
+			table.pacers.anonymousRequests.Admit(connection.Client, 1)
+		}
+		return
 	}
+	age := connection.measureRequestAge(request.ArrivedAt, isFirst)
 	request.ArrivedAt = request.ArrivedAt.Add(-age)
-	pacer, maxAge := connection.table.pacers.anonymousRequests, MaxReadAge
+	pacer, maxAge := table.pacers.anonymousRequests, MaxReadAge
 	if _, hasToken := request.Headers.GetHeader("Authorization"); hasToken {
-		pacer, maxAge = connection.table.pacers.tokenRequests, MaxWriteAge
+		pacer, maxAge = table.pacers.tokenRequests, MaxWriteAge
 	}
-	keyCount := min(1+bytes.Count(request.Target, []byte("&key=")), publicapi.MaxBatchKeys)
-	// The slot precedes the wait. While it stays free, every other read is parsed and queued too.
-	isShed := !hasTurn && request.IsKeyRead() && !connection.table.shedder.TryTakeSlot(time.Now())
-	request.IsRefused = age >= maxAge || (!hasTurn && !pacer.Admit(connection.Client, keyCount)) || isShed
+	request.IsRefused = age >= maxAge || (!hasTurn && !pacer.Admit(connection.Client, request.CountKeys()))
+}
+
+// measureRequestAge returns how long the request that was read at now has waited on this machine.
+func (connection *Connection) measureRequestAge(now time.Time, isFirst bool) time.Duration {
+	if isFirst {
+		return getInputAge(connection.Conn) + connection.handshakeDelay
+	}
+	// A pipelined request starts when the one before it ends.
+	maxAge := connection.getTimeSince(&connection.idleSince, now)
+	if maxAge < negligibleAge {
+		return 0
+	}
+	return min(getInputAge(connection.Conn), maxAge)
 }
 
 // pollerYielder lets every goroutine run that is ready, or whose socket is. runtime.Gosched does not: the runtime

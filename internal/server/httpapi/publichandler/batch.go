@@ -22,13 +22,13 @@ const encodedCopyCount = 3
 
 // serveBatch handles GET /v1/batch.
 func (handler *Handler) serveBatch(request *listener.Request, query []byte) listener.Response {
-	reads, problem := parseBatchQuery(query)
-	if problem != nil {
-		return listener.NewProblemResponse(problem)
-	}
-	handler.metrics.RequestCount.Add(uint64(len(reads) - 1))
+	handler.metrics.RequestCount.Add(uint64(request.CountKeys() - 1))
 	if request.IsRefused {
 		return listener.NewProblemResponse(publicapi.ErrOverloaded)
+	}
+	reads, problem := parseBatchQuery(query, request.CountKeys())
+	if problem != nil {
+		return listener.NewProblemResponse(problem)
 	}
 	body := &batchBody{handler: handler, origin: request.Origin, reads: reads}
 	if err := handler.reader.lookUpKeys(request.Origin, reads, body.chargeAttachedValue); err != nil {
@@ -50,7 +50,8 @@ func (handler *Handler) serveBatch(request *listener.Request, query []byte) list
 	return result
 }
 
-func parseBatchQuery(query []byte) (reads []keyRead, _ *publicapi.Problem) {
+func parseBatchQuery(query []byte, keyCount int) ([]keyRead, *publicapi.Problem) {
+	reads := make([]keyRead, 0, keyCount)
 	for parameter := range bytes.SplitSeq(query, []byte("&")) {
 		name, value, _ := bytes.Cut(parameter, []byte("="))
 		if string(name) == "key" && len(reads) < publicapi.MaxBatchKeys {

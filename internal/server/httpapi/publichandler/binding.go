@@ -25,10 +25,8 @@ func (handler *Handler) routeBoundRequest(request *listener.Request) (operation 
 	} else {
 		operation, result = handler.routeRequest(request)
 	}
-	result.ExtraHeaders = append(slices.Grow(result.ExtraHeaders, 2), listener.Header{Name: publicapi.ClusterIDHeader, Value: handler.node.ClusterID})
-	if requestID, isPresent := request.Headers.GetHeader(publicapi.RequestIDHeader); isPresent {
-		result.ExtraHeaders = append(result.ExtraHeaders, listener.Header{Name: publicapi.RequestIDHeader, Value: string(requestID)})
-	}
+	result.ClusterID = handler.node.ClusterID
+	result.RequestID, _ = request.Headers.GetHeader(publicapi.RequestIDHeader)
 	return operation, result
 }
 

@@ -1,9 +1,10 @@
 package publichandler
 
 import (
+	"bufio"
 	"bytes"
 	"io"
-	"log/slog"
+	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
@@ -85,13 +86,24 @@ func FuzzServeConnection(f *testing.F) {
 	f.Add(apitest.RawGet + apitest.RawGet)
 	f.Add(apitest.RawPut + apitest.AdminAuthorization + "\r\nIf-Match: \"1\"\r\nExpect: 100-continue\r\nContent-Length: 3\r\n\r\nabc" + apitest.RawGet)
 	f.Add(apitest.RawPut + apitest.AdminAuthorization + "\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\n\r\nGET /v1/endpoints HTTP/1.0\r\n\r\n")
+	f.Add("GET /v1/batch?request_id=a&key=b&key=c HTTP/1.0\r\nConnection: keep-alive\r\nShiftkv-Request-Id: a\r\n b\r\n\r\n" + apitest.RawGet)
 	f.Add("POST /v1/resolve HTTP/1.1\r\nHost: test\r\n" + apitest.AdminAuthorization + "\r\nContent-Length: 2\r\n\r\n{}")
 	f.Fuzz(func(t *testing.T, input string) {
 		handler := New(nodeaccess.New(t.Context(), fakebackend.New(), wire.Genesis{}, false), Config{}, listener.NewRequestMetrics())
 		table := listener.NewConnectionTable(1)
 		socket := &scriptedSocket{FakeSocket: apitest.FakeSocket{Remote: "127.0.0.1"}, input: strings.NewReader(input)}
 		connection := table.Add(socket, time.Now())
-		listener.NewFastHTTPAdapter(handler, listener.NewReadRefusal("", handler.metrics), slog.New(slog.DiscardHandler)).ServeConnection(connection)
+		listener.ServeHTTP1(connection, handler)
+		// Without HEAD, each response must end exactly where the next one starts.
+		for output := bufio.NewReader(&socket.output); !strings.Contains(input, "HEAD"); {
+			if _, err := output.Peek(1); err != nil {
+				break
+			}
+			response, err := http.ReadResponse(output, nil)
+			apitest.RequireNoError(t, err)
+			apitest.DecodeResponse(t, response)
+			apitest.RequireNoError(t, response.Body.Close())
+		}
 		if output := socket.output.String(); output != "" && !strings.HasPrefix(output, "HTTP/1.1 ") {
 			t.Errorf("output is not HTTP: %q", output)
 		}

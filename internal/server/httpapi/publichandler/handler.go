@@ -61,7 +61,7 @@ func New(node *nodeaccess.Node, config Config, metrics *listener.RequestMetrics)
 
 // ServeRequest implements listener.Handler.
 func (handler *Handler) ServeRequest(request *listener.Request) listener.Response {
-	startedAt := time.Now()
+	startedAt := request.ArrivedAt
 	if !request.IsContinued {
 		handler.metrics.RequestCount.Add(1)
 		request.AdmitRequest()
@@ -69,7 +69,7 @@ func (handler *Handler) ServeRequest(request *listener.Request) listener.Respons
 	operation, result := handler.routeBoundRequest(request)
 	if request.Connection.GetShedder().IsClusterOverloaded.Load() && request.IsKeyRead() &&
 		slices.Contains(result.ExtraHeaders, listener.Header{Name: publicapi.ProblemHeader, Value: publicapi.ErrOverloaded.Type}) {
-		result.ExtraHeaders = append(result.ExtraHeaders, listener.ClusterOverloadHeader)
+		result.ExtraHeaders = append(result.ExtraHeaders, listener.Header{Name: publicapi.OverloadHeader, Value: publicapi.ClusterOverload})
 	}
 	if result.Status != http.StatusContinue {
 		handler.metrics.RecordResponse(operation, result.Status, time.Since(startedAt))

@@ -1,6 +1,7 @@
 package publichandler
 
 import (
+	"sync"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -18,6 +19,7 @@ type keyReader struct {
 	shardCount                int
 	slots                     *admission.Pool[listener.ClientAddress, wire.ShardID]
 	mediumValues, largeValues valueBudget
+	lookupCalls               sync.Pool
 }
 
 // valueBudget counts the bytes of one class of values: in memory until they are sent, and in bandwidth until they
@@ -27,77 +29,25 @@ type valueBudget struct {
 }
 
 func newKeyReader(node *nodeaccess.Node, shardCount int, limits memoryLimits) *keyReader {
-	return &keyReader{
+	reader := &keyReader{
 		node: node, shardCount: shardCount,
 		slots:        admission.NewPool[listener.ClientAddress, wire.ShardID](limits.readCount),
 		mediumValues: valueBudget{newByteLimiter(limits.mediumValueBytes), newByteLimiter(maxFetchBytes)},
 		largeValues:  valueBudget{newByteLimiter(limits.largeValueBytes), newByteLimiter(maxFetchBytes)},
 	}
+	reader.lookupCalls.New = func() any { return newLookupCall(reader) }
+	return reader
 }
 
-// lookUpKeys sets the result or the error of each read, and passes it to onResult on the event loop. Its own error
-// means a shutdown, after which the caller must not use reads.
+// lookUpKeys sets the result or the error of each read. onResult, unless nil, then receives that read on the event loop.
+// Its own error means a shutdown.
 func (reader *keyReader) lookUpKeys(origin listener.Origin, reads []keyRead, onResult func(*keyRead)) error {
-	completions := make(chan struct{}, len(reads))
-	startLookups := func(admitted []keyRead) {
-		if len(admitted) > 0 {
-			reader.node.Backend.Submit(func(operations api.Operations) {
-				for index := range admitted {
-					reader.startLookup(operations, origin, &admitted[index], onResult, completions)
-				}
-			})
-		}
+	call := reader.lookupCalls.Get().(*lookupCall)
+	if err := call.run(origin, reads, onResult); err != nil {
+		return err
 	}
-	startIndex, maxWait := 0, maxSlotWait
-	for index := range reads {
-		client, shard := origin.Connection.Client, wire.GetShard(reads[index].key, reader.shardCount)
-		if reader.slots.Acquire(client, shard, 1, 0) {
-			continue
-		}
-		// Batches that waited with idle slots could block each other.
-		startLookups(reads[startIndex:index])
-		startIndex = index
-		waitingSince := time.Now()
-		if !reader.slots.Acquire(client, shard, 1, maxWait) {
-			reads[index].err = api.ErrOverloaded
-			completions <- struct{}{}
-			startIndex++
-		}
-		maxWait -= time.Since(waitingSince)
-	}
-	startLookups(reads[startIndex:])
-	for range reads {
-		select {
-		case <-completions:
-		case <-reader.node.Lifetime.Done():
-			return api.ErrUnavailable
-		}
-	}
+	reader.lookupCalls.Put(call)
 	return nil
-}
-
-// startLookup runs on the event loop, and releases the slot of read.
-func (reader *keyReader) startLookup(operations api.Operations, origin listener.Origin, read *keyRead, onResult func(*keyRead), completions chan<- struct{}) {
-	shedder := origin.Connection.GetShedder()
-	finish := func(result api.ReadResult, err error) {
-		updateShedder(shedder, operations)
-		read.result, read.err = result, err
-		onResult(read)
-		reader.slots.Release(origin.Connection.Client, wire.GetShard(read.key, reader.shardCount), 1)
-		completions <- struct{}{}
-	}
-	if request := read.newRequest(origin.GetAPIOrigin()); request.Origin.Age < listener.MaxReadAge {
-		operations.Read(request, finish)
-		updateShedder(shedder, operations)
-	} else {
-		finish(api.ReadResult{}, api.ErrOverloaded)
-	}
-}
-
-// updateShedder runs on the event loop.
-func updateShedder(shedder *admission.Shedder, operations api.Operations) {
-	shedder.IsClusterOverloaded.Store(operations.CheckClusterOverload(shedder.TakeNewRefusalCount()))
-	shedder.SetFreeCount(operations.CountFreeReadSlots(), time.Now())
 }
 
 // fetchValues completes the reads that need a deferred value, whose sizes must add up to at most wire.MaxValueSize.

@@ -35,7 +35,7 @@ func (handler *Handler) serveRead(request *listener.Request, pathSuffix, query [
 		return listener.NewProblemResponse(problem)
 	}
 	reads := []keyRead{{key: key, condition: condition, omitValue: request.Method == http.MethodHead}}
-	if err := handler.reader.lookUpKeys(request.Origin, reads, func(*keyRead) {}); err != nil {
+	if err := handler.reader.lookUpKeys(request.Origin, reads, nil); err != nil {
 		return listener.NewProblemResponse(nodeaccess.GetProblem(err))
 	}
 	release, err := handler.reader.fetchValues(request.Origin, reads, 1)
