@@ -34,8 +34,7 @@ type Hooks struct {
 // timers that are due, the RunAfterBatch callbacks and the hooks. A caller that finds an owner queues its
 // task and returns, so under contention many tasks share one batch and nobody sleeps on a lock.
 //
-// Run, RunWithSize, Close, Now and GetWallTime are safe on any goroutine. RunAfter, RunAfterBatch and Timer.Stop may be
-// called only on the loop.
+// Run, RunWithSize and Close are safe on any goroutine. The methods of env.Clock and Timer.Stop may be called only on the loop.
 type Loop struct {
 	hooks  Hooks
 	origin time.Time
@@ -49,7 +48,9 @@ type Loop struct {
 	isClosed     bool
 
 	// Only the owner accesses the remaining fields.
-	spareQueue          []func()
+	spareQueue []func()
+	// taskTime is the result of Now in the current task or callback, and zero before its first call.
+	taskTime            time.Duration
 	afterBatchCallbacks []func()
 	timers              timerHeap
 	timerCount          uint64
@@ -156,7 +157,7 @@ func (l *Loop) runTasksAndUnlock() {
 		l.stateChanged.Broadcast()
 		l.mutex.Unlock()
 		for _, task := range tasks {
-			task()
+			l.runTask(task)
 		}
 		taskCount += len(tasks)
 		clear(tasks)
@@ -166,16 +167,21 @@ func (l *Loop) runTasksAndUnlock() {
 	l.mutex.Unlock()
 }
 
+func (l *Loop) runTask(task func()) {
+	l.taskTime = 0
+	task()
+}
+
 func (l *Loop) finishBatch() {
 	l.runDueTimers()
 	// A callback may append further callbacks, which a range loop would miss.
 	for index := 0; index < len(l.afterBatchCallbacks); index++ {
-		l.afterBatchCallbacks[index]()
+		l.runTask(l.afterBatchCallbacks[index])
 	}
 	clear(l.afterBatchCallbacks)
 	l.afterBatchCallbacks = l.afterBatchCallbacks[:0]
 	if l.hooks.EndBatch != nil {
-		l.hooks.EndBatch()
+		l.runTask(l.hooks.EndBatch)
 	}
 	l.updateAlarm()
 }

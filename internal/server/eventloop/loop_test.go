@@ -288,3 +288,22 @@ func BenchmarkRunWithTimer(b *testing.B) {
 		loop.Run(stop)
 	}
 }
+
+func TestTimeAdvancesOnlyBetweenTasks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := New(Hooks{})
+		loop.Run(func() {
+			startedAt, wallTime := loop.Now(), loop.GetWallTime()
+			expectElapsed := func(expected time.Duration) {
+				if elapsed, wallElapsed := loop.Now()-startedAt, loop.GetWallTime().Sub(wallTime); elapsed != expected || wallElapsed != expected {
+					t.Errorf("Now advanced by %v and GetWallTime by %v, expected %v", elapsed, wallElapsed, expected)
+				}
+				time.Sleep(time.Second)
+			}
+			expectElapsed(0)
+			expectElapsed(0)
+			loop.RunAfter(0, func() { expectElapsed(2 * time.Second) })
+			loop.RunAfterBatch(func() { expectElapsed(3 * time.Second) })
+		})
+	})
+}

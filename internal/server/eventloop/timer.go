@@ -10,11 +10,20 @@ import (
 
 var _ env.Clock = (*Loop)(nil)
 
-// Now implements env.Clock.
-func (l *Loop) Now() time.Duration { return time.Since(l.origin) }
+// Now implements env.Clock. Time stands still within one task or callback, as it does in the simulator, because a read
+// asks for it dozens of times. The input of a task has arrived before that time, and its output leaves after it.
+func (l *Loop) Now() time.Duration {
+	if l.taskTime == 0 {
+		l.taskTime = time.Since(l.origin)
+	}
+	return l.taskTime
+}
 
-// GetWallTime implements env.Clock.
-func (l *Loop) GetWallTime() time.Time { return time.Now() }
+// GetWallTime implements env.Clock. It returns the wall time at Now, so that a slow task resembles no step of the clock.
+func (l *Loop) GetWallTime() time.Time {
+	taskTime, wallTime := l.Now(), time.Now()
+	return wallTime.Add(taskTime - wallTime.Sub(l.origin))
+}
 
 // RunAfter implements env.Clock. Timers with equal deadlines run in the order of their creation.
 func (l *Loop) RunAfter(delay time.Duration, callback func()) env.Timer {
@@ -36,12 +45,12 @@ func (l *Loop) runDueTimers() {
 	if len(l.timers) == 0 {
 		return
 	}
-	now, lastSequence := l.Now(), l.timerCount
+	now, lastSequence := time.Since(l.origin), l.timerCount
 	for len(l.timers) > 0 && l.timers[0].deadline <= now && l.timers[0].sequence <= lastSequence {
 		due := l.timers[0]
 		callback := due.callback
 		due.Stop()
-		callback()
+		l.runTask(callback)
 	}
 }
 
@@ -59,7 +68,7 @@ func (l *Loop) updateAlarm() {
 	if deadline == 0 {
 		l.alarm.disarm()
 	} else {
-		l.alarm.arm(deadline - l.Now())
+		l.alarm.arm(deadline - time.Since(l.origin))
 	}
 }
 
