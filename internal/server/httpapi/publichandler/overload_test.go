@@ -150,7 +150,7 @@ func TestShardThatIsDownDelaysNoOtherShard(t *testing.T) {
 	for _, clientCount := range []int{1, 2500} {
 		runDirect(t, func(f *directFixture) {
 			f.backend.OnRead = func(_ api.ReadRequest, done func(api.ReadResult, error)) {
-				time.AfterFunc(api.ReadTimeout, func() { done(api.ReadResult{}, api.ErrUnavailable) })
+				time.AfterFunc(api.ReadTimeout, func() { f.backend.Submit(func(api.Operations) { done(api.ReadResult{}, api.ErrUnavailable) }) })
 			}
 			f.backend.OnWrite = func(_ api.WriteRequest, done func(api.WriteResult, error)) {
 				time.AfterFunc(api.WriteTimeout, func() { done(api.WriteResult{Outcome: api.OutcomeUnknown}, api.ErrUnavailable) })
