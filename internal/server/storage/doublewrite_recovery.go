@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -13,40 +12,70 @@ import (
 // doublewriteBatch is a batch of which a doublewrite file has at least one intact sector.
 type doublewriteBatch struct {
 	size int
-	// sectors starts with the batch's first sector, and ends with the file.
-	sectors [][]byte
+	// fileContent is the whole file, in which the batch starts at offset.
+	fileContent []byte
+	offset      int
 }
 
 // doublewriteContent describes both doublewrite files.
 type doublewriteContent struct {
-	batches map[uint64]doublewriteBatch
+	// isPrefilled is false for the files of format versions up to 6, which grow with their batches.
+	isPrefilled bool
+	batches     map[uint64]doublewriteBatch
 	// syncedSequence precedes the first batch of a file, so the log had synced it.
 	syncedSequence uint64
-	// hasUnidentifiedBatch reports a file that starts with a batch whose sectors are all damaged.
+	// hasUnidentifiedBatch reports a file that may start with a batch whose sectors are all damaged.
 	hasUnidentifiedBatch bool
 }
 
-// isDamagedSector is false for the zeros of a sector that was never written.
-func isDamagedSector(sector []byte) bool {
-	return !hasValidChecksum(sector) && [sectorSize]byte(sector) != [sectorSize]byte{}
+// getSector returns the sector at offset, or nil if it is not intact. A sector that was never written is not damaged.
+func (c *doublewriteContent) getSector(fileContent []byte, offset int) (sector []byte, isDamaged bool) {
+	if offset+sectorSize > len(fileContent) {
+		return nil, c.isPrefilled
+	}
+	if sector = fileContent[offset:][:sectorSize]; hasValidChecksum(sector) {
+		return sector, false
+	}
+	return nil, c.isPrefilled || [sectorSize]byte(sector) != [sectorSize]byte{}
 }
 
-func (c *doublewriteContent) addFile(content []byte) {
-	sectors := slices.Collect(slices.Chunk(content[:len(content)/sectorSize*sectorSize], sectorSize))
-	hasFirstBatch := false
-	for index, sector := range sectors {
-		sequence, firstIndex := binary.BigEndian.Uint64(sector), index-int(binary.BigEndian.Uint32(sector[12:]))
-		if !hasValidChecksum(sector) || firstIndex < 0 {
+func (c *doublewriteContent) addFile(fileContent []byte) {
+	_, hasUnidentifiedBatch := c.getSector(fileContent, 0)
+	for offset := 0; offset < len(fileContent); offset += sectorSize {
+		sector, _ := c.getSector(fileContent, offset)
+		if sector == nil {
 			continue
 		}
-		c.batches[sequence] = doublewriteBatch{size: int(binary.BigEndian.Uint32(sector[8:])), sectors: sectors[firstIndex:]}
-		if firstIndex == 0 {
+		// A later sector may be the rest of an overwritten batch.
+		hasUnidentifiedBatch = hasUnidentifiedBatch && offset >= minBatchSectorCount*sectorSize
+		sequence, batchOffset := binary.BigEndian.Uint64(sector), offset-int(binary.BigEndian.Uint32(sector[12:]))*sectorSize
+		if sequence == fillerSequence || batchOffset < 0 {
+			continue
+		}
+		c.batches[sequence] = doublewriteBatch{size: int(binary.BigEndian.Uint32(sector[8:])), fileContent: fileContent, offset: batchOffset}
+		if batchOffset == 0 {
 			c.syncedSequence = max(c.syncedSequence, sequence-1)
-			// A later sector may be the rest of an overwritten batch.
-			hasFirstBatch = hasFirstBatch || index < minBatchSectorCount
 		}
 	}
-	c.hasUnidentifiedBatch = c.hasUnidentifiedBatch || !hasFirstBatch && len(sectors) > 0 && isDamagedSector(sectors[0])
+	c.hasUnidentifiedBatch = c.hasUnidentifiedBatch || hasUnidentifiedBatch
+}
+
+// mayHideBatch reports damage at a position at which the batch with sequence, of which no sector is intact, could start.
+func (c *doublewriteContent) mayHideBatch(sequence uint64) bool {
+	var previousSequence uint64
+	for candidate := range c.batches {
+		if candidate < sequence {
+			previousSequence = max(previousSequence, candidate)
+		}
+	}
+	previous, exists := c.batches[previousSequence]
+	if !exists || !c.isPrefilled && previousSequence != sequence-1 {
+		return c.hasUnidentifiedBatch
+	}
+	end := previous.offset + countSectors(previous.size)*sectorSize
+	_, isNextDamaged := c.getSector(previous.fileContent, end)
+	_, isNextPageDamaged := c.getSector(previous.fileContent, int(roundUpToPage(int64(end))))
+	return c.hasUnidentifiedBatch || isNextDamaged || c.isPrefilled && isNextPageDamaged
 }
 
 // decodeBatch returns nil for a batch that was not completely written, and so not acknowledged. isDamaged reports one
@@ -54,28 +83,27 @@ func (c *doublewriteContent) addFile(content []byte) {
 func (c *doublewriteContent) decodeBatch(sequence uint64) (encoded []byte, isDamaged bool) {
 	batch, exists := c.batches[sequence]
 	if !exists {
-		previous := c.batches[sequence-1]
-		nextIndex := countSectors(previous.size)
-		return nil, c.hasUnidentifiedBatch || nextIndex < len(previous.sectors) && isDamagedSector(previous.sectors[nextIndex])
+		return nil, c.mayHideBatch(sequence)
 	}
-	sectorCount := countSectors(batch.size)
-	if len(batch.sectors) < sectorCount {
-		return nil, false
-	}
-	for _, sector := range batch.sectors[:sectorCount] {
-		if isDamagedSector(sector) {
+	for index := range countSectors(batch.size) {
+		switch sector, isSectorDamaged := c.getSector(batch.fileContent, batch.offset+index*sectorSize); {
+		case isSectorDamaged:
 			isDamaged = true
-		} else if binary.BigEndian.Uint64(sector) != sequence {
+		case sector == nil || binary.BigEndian.Uint64(sector) != sequence:
 			return nil, false
+		default:
+			encoded = append(encoded, sector[sectorHeaderSize:][:sectorPayloadSize]...)
 		}
-		encoded = append(encoded, sector[sectorHeaderSize:][:sectorPayloadSize]...)
 	}
-	return encoded[:batch.size], isDamaged
+	if isDamaged {
+		return nil, true
+	}
+	return encoded[:batch.size], false
 }
 
 // loadMissingBatches sets missingBatches. It must follow checkContinuity.
-func (s *Store) loadMissingBatches() error {
-	content := doublewriteContent{batches: map[uint64]doublewriteBatch{}}
+func (s *Store) loadMissingBatches(isPrefilled bool) error {
+	content := doublewriteContent{isPrefilled: isPrefilled, batches: map[uint64]doublewriteBatch{}}
 	for index := range doublewriteFileCount {
 		fileContent, err := readWholeFile(s.fileSystem, s.getDoublewritePath(index))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -90,7 +118,7 @@ func (s *Store) loadMissingBatches() error {
 	for sequence := s.lastSequence + 1; ; sequence++ {
 		batch, isDamaged := content.decodeBatch(sequence)
 		if isDamaged {
-			return fmt.Errorf("it lacks batch %d, and a DOUBLEWRITE file is damaged at that position, so possibly %w", sequence, errLostData)
+			return fmt.Errorf("it lacks batch %d, and a DOUBLEWRITE file is missing or damaged at that position, so possibly %w", sequence, errLostData)
 		}
 		if batch == nil {
 			return nil

@@ -67,6 +67,9 @@ func (g guardedFileSystem) guardNewFile(path string, file vfs.File, err error) (
 		if err != nil {
 			g.failure.failAndBlock(err)
 		}
+		if isLogName(name) {
+			g.inventory.currentLog.Store(linked)
+		}
 		file = logFile{linked, g.reclaimer.freeSpace}
 		g.inventory.updateFile(name, inventoryEntry{appended: linked})
 	}

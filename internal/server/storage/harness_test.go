@@ -91,6 +91,13 @@ func mustWrite(t testing.TB, store *Store, mutations ...env.Mutation) {
 	}
 }
 
+// mustWriteToLog also syncs Pebble's log, as each commit did up to format version 6. The store must be idle.
+func mustWriteToLog(t testing.TB, store *Store, mutations ...env.Mutation) {
+	t.Helper()
+	store.doublewriter.hasOverflowed = true
+	mustWrite(t, store, mutations...)
+}
+
 func readValue(t testing.TB, store *Store, key string) (value []byte, err error) {
 	t.Helper()
 	finished := make(chan struct{})

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 )
 
 // A write and an fsync of an open file succeed after the file was unlinked or its directory was moved, but the
-// next start cannot find the data. Two checks fail the store instead: linkedFile before each write to a log or
+// next start cannot find the data. Two checks fail the store instead: linkedFile before each commit and each write to a log or
 // the manifest, and fileInventory for all other files. See journal/disk-health.md.
 
 // inventoryInterval is the least time between two checks of the fileInventory.
@@ -49,6 +50,8 @@ func getFileID(info vfs.FileInfo) fileID {
 type fileInventory struct {
 	mutex sync.Mutex
 	files map[string]inventoryEntry
+	// currentLog receives the next batch.
+	currentLog atomic.Pointer[linkedFile]
 }
 
 // inventoryEntry is zero for a file of which only the name is checked.

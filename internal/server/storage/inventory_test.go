@@ -25,6 +25,8 @@ func TestNoWriteIsDurableAfterItsLogWasLost(t *testing.T) {
 		{"replaced database", "pebble", replaceWithCopy},
 		{"unlinked log", "pebble/*.log", os.Remove},
 		{"truncated log", "pebble/*.log", truncateFile},
+		{"unlinked doublewrite files", "DOUBLEWRITE.*", os.Remove},
+		{"truncated doublewrite files", "DOUBLEWRITE.*", truncateFile},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			store := createPopulatedStore(t)

@@ -24,8 +24,8 @@ func TestDamagedLogOfAnEarlierFormatIsRefused(t *testing.T) {
 			store, killedDirectory := createPopulatedStore(t), t.TempDir()
 			// The newest log is then a reused file, and older ones remain.
 			requireNoError(t, errors.Join(store.database.Flush(), store.database.Flush()))
-			mustWrite(t, store, newSet("earlier", make([]byte, 4000)))
-			mustWrite(t, store, newSet("last", []byte(lastValueMarker)))
+			mustWriteToLog(t, store, newSet("earlier", make([]byte, 4000)))
+			mustWriteToLog(t, store, newSet("last", []byte(lastValueMarker)))
 			requireNoError(t, os.CopyFS(killedDirectory, os.DirFS(store.directory)))
 			requireNoError(t, store.Close())
 			older := identity{FormatVersion: firstPositionFormat - 1, DiskID: store.GetID()}

@@ -7,53 +7,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 )
-
-func TestDamageToTheLastBatchBeforeAPowerLossIsDetected(t *testing.T) {
-	fileSystem, powerLost, lastValue := vfs.NewCrashableMem(), make(chan struct{}), []byte("the last synced value")
-	store := mustOpen(t, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		// The power fails before the first sync of runPositionSyncer completes.
-		if operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, positionFileName) {
-			<-powerLost
-		}
-		return nil
-	})))
-	mustWrite(t, store, newSet("last", lastValue))
-	crashed := fileSystem.CrashClone(vfs.CrashCloneCfg{})
-	close(powerLost)
-	requireNoError(t, store.Close())
-
-	names, err := crashed.List(crashed.PathJoin(testDirectory, "pebble"))
-	requireNoError(t, err)
-	for _, name := range names {
-		path := crashed.PathJoin(testDirectory, "pebble", name)
-		content, err := readSmallFile(crashed, path)
-		requireNoError(t, err)
-		if offset := bytes.Index(content, lastValue); offset >= 0 {
-			file, err := crashed.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-			requireNoError(t, err)
-			_, err = file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
-			requireNoError(t, errors.Join(err, file.Close()))
-		}
-	}
-
-	var violation error
-	if reopened, err := openAt(crashed, testDirectory, testOwner); err != nil {
-		requireStorageError(t, err, ExitCodePermanent, moveAsideAdvice)
-	} else {
-		if scanAll(t, reopened)["last"] != string(lastValue) {
-			violation = errors.New("the store opened without its last acknowledged batch")
-		}
-		requireNoError(t, reopened.Close())
-	}
-	requireNoError(t, violation)
-}
 
 const lastValueMarker = "the last synced value"
 
@@ -96,57 +55,109 @@ func editMatchingFiles(t *testing.T, fileSystem vfs.FS, directory, marker string
 
 func flipContentBit(content []byte, offset int) { content[offset] ^= 1 }
 
+// requireLastValueOrRefusal opens crashed twice, because the first attempt must not change the result of the second.
+func requireLastValueOrRefusal(t *testing.T, crashed *vfs.MemFS, lastValue []byte, isRefused bool) {
+	t.Helper()
+	for range 2 {
+		store, err := openAt(crashed, testDirectory, testOwner)
+		if isRefused {
+			requireStorageError(t, err, ExitCodePermanent, moveAsideAdvice)
+			continue
+		}
+		if requireNoError(t, err); scanAll(t, store)["last"] != string(lastValue) {
+			t.Error("the store opened without its last acknowledged batch")
+		}
+		mustWrite(t, store, newSet("later", nil))
+		crashed = crashed.CrashClone(vfs.CrashCloneCfg{})
+		requireNoError(t, store.Close())
+	}
+}
+
 func TestDamageAfterAPowerLossIsRepairedOrRefused(t *testing.T) {
-	overwritePage := func(content []byte, _ int) { copy(content, bytes.Repeat([]byte{0x5a}, 4096)) }
+	overwritePage := func(content []byte, offset int) {
+		copy(content[offset-offset%pageSize:], bytes.Repeat([]byte{0x5a}, pageSize))
+	}
+	zeroPage := func(content []byte, offset int) { clear(content[offset-offset%pageSize:][:pageSize]) }
+	// Such a value fills half of a doublewrite file, so the log is synced too.
+	const largeSize = initialDoublewriteSize / 2
 	for name, test := range map[string]struct {
 		valueSize       int
 		logMarker       string
 		editDoublewrite func([]byte, int)
 		isRefused       bool
 	}{
-		"last batch of the log":         {logMarker: lastValueMarker},
-		"large last batch of the log":   {valueSize: 1 << 20, logMarker: lastValueMarker},
-		"earlier batch of the log":      {logMarker: "earlier value 2", isRefused: true},
-		"doublewrite file":              {editDoublewrite: flipContentBit},
-		"log and doublewrite file":      {logMarker: lastValueMarker, editDoublewrite: flipContentBit, isRefused: true},
-		"log and every sector of batch": {logMarker: lastValueMarker, editDoublewrite: overwritePage, isRefused: true},
+		"nothing":                        {},
+		"last batch of the log":          {valueSize: largeSize, logMarker: lastValueMarker},
+		"nothing in a grown file":        {valueSize: 2 * largeSize},
+		"earlier batch of the log":       {valueSize: largeSize, logMarker: "earlier value 2", isRefused: true},
+		"batch that the log has":         {valueSize: largeSize, editDoublewrite: flipContentBit},
+		"log and doublewrite file":       {valueSize: largeSize, logMarker: lastValueMarker, editDoublewrite: flipContentBit, isRefused: true},
+		"bit of the only copy":           {editDoublewrite: flipContentBit, isRefused: true},
+		"every sector of the only copy":  {editDoublewrite: overwritePage, isRefused: true},
+		"zeros instead of the only copy": {editDoublewrite: zeroPage, isRefused: true},
+		"zeros instead of the file":      {editDoublewrite: func(content []byte, _ int) { clear(content) }, isRefused: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			// The clock stands still, so runPositionSyncer never syncs.
-			synctest.Test(t, func(t *testing.T) {
-				crashed, lastValue := crashAfterWrite(t, test.valueSize)
-				if test.logMarker != "" {
-					editMatchingFiles(t, crashed, testDirectory+"/pebble", test.logMarker, flipContentBit)
-				}
-				if test.editDoublewrite != nil {
-					editMatchingFiles(t, crashed, testDirectory, lastValueMarker, test.editDoublewrite)
-				}
-				for range 2 {
-					store, err := openAt(crashed, testDirectory, testOwner)
-					if test.isRefused {
-						requireStorageError(t, err, ExitCodePermanent, moveAsideAdvice)
-						continue
-					}
-					if requireNoError(t, err); scanAll(t, store)["last"] != string(lastValue) {
-						t.Error("the store opened without its last acknowledged batch")
-					}
-					mustWrite(t, store, newSet("later", nil))
-					crashed = crashed.CrashClone(vfs.CrashCloneCfg{})
-					requireNoError(t, store.Close())
-				}
-			})
+			crashed, lastValue := crashAfterWrite(t, test.valueSize)
+			if test.logMarker != "" {
+				editMatchingFiles(t, crashed, testDirectory+"/pebble", test.logMarker, flipContentBit)
+			}
+			if test.editDoublewrite != nil {
+				editMatchingFiles(t, crashed, testDirectory, lastValueMarker, test.editDoublewrite)
+			}
+			requireLastValueOrRefusal(t, crashed, lastValue, test.isRefused)
 		})
 	}
 }
 
+// replaceFile gives path the durable content, or deletes it if content is nil.
+func replaceFile(t *testing.T, fileSystem vfs.FS, path string, content []byte) {
+	t.Helper()
+	if requireNoError(t, fileSystem.Remove(path)); content != nil {
+		file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		_, err = file.Write(content)
+		requireNoError(t, errors.Join(err, file.Sync(), file.Close()))
+	}
+	requireNoError(t, syncDirectory(fileSystem, fileSystem.PathDir(path)))
+}
+
+func TestDeletedOrTruncatedDoublewriteFileIsRefusedAfterAPowerLoss(t *testing.T) {
+	crashed, lastValue := crashAfterWrite(t, 2000)
+	path := crashed.PathJoin(testDirectory, "DOUBLEWRITE.0")
+	content, err := readWholeFile(crashed, path)
+	requireNoError(t, err)
+	remainders := [][]byte{nil}
+	for size := 0; size <= bytes.Index(content, []byte(lastValueMarker))+2000; size += sectorSize {
+		remainders = append(remainders, content[:size])
+	}
+	for _, remainder := range remainders {
+		damaged := crashed.CrashClone(vfs.CrashCloneCfg{})
+		replaceFile(t, damaged, path, remainder)
+		requireLastValueOrRefusal(t, damaged, lastValue, true)
+	}
+}
+
+func TestLossOfABatchBeforeTheDoublewriteFilesIsRefused(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	store := mustOpen(t, fileSystem)
+	mustWrite(t, store, newSet("first", []byte("the first value")))
+	// Each of these ends a file, so the last one overwrites the first value.
+	for range 3 {
+		mustWrite(t, store, newSet("large", make([]byte, initialDoublewriteSize/2)))
+	}
+	crashed := fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	requireNoError(t, store.Close())
+	editMatchingFiles(t, crashed, testDirectory+"/pebble", "the first value", flipContentBit)
+	requireLastValueOrRefusal(t, crashed, nil, true)
+}
+
 func TestBatchThatExceedsTheDoublewriteFileSyncsThePosition(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		crashed, _ := crashAfterWrite(t, reservedBytes/doublewriteReserveDivisor)
-		position, err := readSmallFile(crashed, crashed.PathJoin(testDirectory, positionFileName))
-		if err != nil || !bytes.Equal(position, encodePosition(4)) {
-			t.Fatalf("the position file has %q and error %v, expected batch 4", position, err)
-		}
-	})
+	crashed, _ := crashAfterWrite(t, reservedBytes/doublewriteReserveDivisor)
+	position, err := readSmallFile(crashed, crashed.PathJoin(testDirectory, positionFileName))
+	if err != nil || !bytes.Equal(position, encodePosition(4, true)) {
+		t.Fatalf("the position file has %q and error %v, expected batch 4", position, err)
+	}
 }
 
 func TestSyncsOfTheLogAndTheDoublewriteFileOverlap(t *testing.T) {
@@ -160,7 +171,9 @@ func TestSyncsOfTheLogAndTheDoublewriteFileOverlap(t *testing.T) {
 		return nil
 	})))
 	isArmed.Store(true)
-	store.loop.Run(func() { store.Write([]env.Mutation{newSet("key", nil)}, func() { close(durable) }) })
+	store.loop.Run(func() {
+		store.Write([]env.Mutation{newSet("key", make([]byte, initialDoublewriteSize/2))}, func() { close(durable) })
+	})
 	paths := receiveValue(t, startedSyncs) + " " + receiveValue(t, startedSyncs)
 	if !strings.Contains(paths, ".log") || !strings.Contains(paths, "DOUBLEWRITE") {
 		t.Errorf("the concurrent syncs are those of %s", paths)

@@ -11,10 +11,11 @@ func (s *Store) checkBatches(formatVersion int) error {
 	if err := s.checkContinuity(); err != nil || formatVersion < firstPositionFormat {
 		return err
 	}
-	if err := s.checkSyncedPosition(); err != nil {
+	needsDoublewrite, err := s.checkSyncedPosition()
+	if err != nil {
 		return err
 	}
-	return s.loadMissingBatches()
+	return s.loadMissingBatches(needsDoublewrite)
 }
 
 // checkBatchesReadOnly is checkBatches without any change to the directory. A writable pebble.Open deletes the logs

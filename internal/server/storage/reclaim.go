@@ -118,6 +118,14 @@ func (s *Store) runReclaimer() {
 	}
 }
 
+// sendSignal does nothing if signal is full or nil.
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
 // waitForValue reports whether a value arrived before ctx ended.
 func waitForValue[Value any](ctx context.Context, values <-chan Value) bool {
 	select {

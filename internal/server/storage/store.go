@@ -131,11 +131,9 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	store.freeSpace.measureLevel()
 	store.workers.Go(store.runReclaimer)
 	store.workers.Go(store.runWriter)
 	store.workers.Go(store.runTableChecker)
-	store.workers.Go(store.runPositionSyncer)
 	for range readerCount {
 		store.workers.Go(store.runReader)
 	}
@@ -205,10 +203,12 @@ func (s *Store) openAs(owner Owner) error {
 	if isEmpty {
 		s.logger.Warn("the data directory was missing or empty: the node refills it from its peers", "directory", s.directory)
 	}
-	if claimed == stored {
-		return nil
+	if claimed != stored {
+		if err := writeIdentity(s.fileSystem, s.directory, claimed); err != nil {
+			return err
+		}
 	}
-	return writeIdentity(s.fileSystem, s.directory, claimed)
+	return s.createDoublewriteFiles()
 }
 
 // GetID implements env.Disk.
@@ -249,8 +249,7 @@ func (s *Store) closeFiles() error {
 	if s.database != nil {
 		databaseErr = s.database.Close()
 	}
-	syncErr := errors.Join(databaseErr, s.position.closeFile())
-	if err := errors.Join(syncErr, s.closeDoublewriteFiles(syncErr == nil), s.lock.Close()); err != nil {
+	if err := errors.Join(databaseErr, s.closeDoublewriteFiles(databaseErr == nil), s.position.closeFile(), s.lock.Close()); err != nil {
 		return fmt.Errorf("close the database: %w", err)
 	}
 	return nil

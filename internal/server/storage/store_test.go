@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -59,7 +58,7 @@ func TestWritesOfOneBatchShareOneSyncAndCompleteInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var syncCount atomic.Int32
 		store := mustOpen(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if isSync(operation) && strings.HasSuffix(operation.Path, ".log") {
+			if isSync(operation) {
 				syncCount.Add(1)
 			}
 			return nil

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"strconv"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,42 +14,43 @@ const (
 	positionFileName = "SYNCED"
 	// firstPositionFormat is the first FormatVersion whose directories have the position file.
 	firstPositionFormat = 3
-	positionSyncDelay   = time.Second
+	// needsDoublewriteMark replaces the leading zero of the sequence number while the doublewrite files must exist.
+	needsDoublewriteMark = 'D'
 )
 
-// syncedPosition stores the sequence number of the last synced batch outside the database. Pebble takes a log that
+// syncedPosition stores the sequence number of a synced batch outside the database. Pebble takes a log that
 // is damaged, truncated or deleted for one whose end was never synced, and opens without those batches.
 //
-// The file is overwritten after each sync of the log and before its callbacks. So it is never ahead of the log,
-// and is exact after the process is killed. A power loss can set it back by about positionSyncDelay, which the
-// doublewrite files cover.
-type syncedPosition struct {
-	file vfs.File
-	// syncSignal has a value while a sync of file is due.
-	syncSignal chan struct{}
-}
+// It is never ahead of the log, and is exact after Close. While the store is open, the doublewrite files cover the later batches.
+type syncedPosition struct{ file vfs.File }
 
 // encodePosition has a constant size within one sector, so an overwrite is atomic.
-func encodePosition(sequence uint64) []byte {
-	return appendChecksum(fmt.Appendf(nil, "%020d", sequence))
+func encodePosition(sequence uint64, needsDoublewrite bool) []byte {
+	line := fmt.Appendf(nil, "%020d", sequence)
+	if needsDoublewrite {
+		line[0] = needsDoublewriteMark
+	}
+	return appendChecksum(line)
 }
 
 func (s *Store) getPositionPath() string { return s.fileSystem.PathJoin(s.directory, positionFileName) }
 
-// checkSyncedPosition must follow checkContinuity.
-func (s *Store) checkSyncedPosition() error {
+// checkSyncedPosition must follow checkContinuity. needsDoublewrite means that the last process had prefilled the
+// doublewrite files, and did not close the store.
+func (s *Store) checkSyncedPosition() (needsDoublewrite bool, err error) {
 	content, err := readSmallFile(s.fileSystem, s.getPositionPath())
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("its %s file is missing", positionFileName)
+		return false, fmt.Errorf("its %s file is missing", positionFileName)
 	} else if err != nil {
-		return err
+		return false, err
 	}
 	line, _, _ := bytes.Cut(content, []byte("\n"))
-	sequence, err := strconv.ParseUint(string(line), 10, 64)
-	if err != nil || !bytes.Equal(content, encodePosition(sequence)) {
-		return fmt.Errorf("the checksum of the %s file does not match", positionFileName)
+	digits, needsDoublewrite := bytes.CutPrefix(line, []byte{needsDoublewriteMark})
+	sequence, err := strconv.ParseUint(string(digits), 10, 64)
+	if err != nil || !bytes.Equal(content, encodePosition(sequence, needsDoublewrite)) {
+		return false, fmt.Errorf("the checksum of the %s file does not match", positionFileName)
 	}
-	return s.checkSyncedSequence(sequence)
+	return needsDoublewrite, s.checkSyncedSequence(sequence)
 }
 
 func (s *Store) checkSyncedSequence(sequence uint64) error {
@@ -60,49 +60,27 @@ func (s *Store) checkSyncedSequence(sequence uint64) error {
 	return nil
 }
 
-// openSyncedPosition creates or updates the position file, and empties the doublewrite files. Every batch must be synced.
+// openSyncedPosition creates or updates the position file. Every batch must be synced.
 func (s *Store) openSyncedPosition() (err error) {
 	if s.position.file, err = s.fileSystem.OpenReadWrite(s.getPositionPath(), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	if err := s.position.storeSequence(s.lastSequence); err != nil {
+	if err := s.position.storeAndSync(s.lastSequence, false); err != nil {
 		return err
 	}
-	s.position.syncSignal = make(chan struct{}, 1)
-	if err := s.position.file.Sync(); err != nil {
+	return syncDirectory(s.fileSystem, s.directory)
+}
+
+func (p *syncedPosition) storeAndSync(sequence uint64, needsDoublewrite bool) error {
+	if _, err := p.file.WriteAt(encodePosition(sequence, needsDoublewrite), 0); err != nil {
 		return err
 	}
-	return errors.Join(s.createDoublewriteFiles(), syncDirectory(s.fileSystem, s.directory))
-}
-
-func (p *syncedPosition) storeSequence(sequence uint64) error {
-	_, err := p.file.WriteAt(encodePosition(sequence), 0)
-	sendSignal(p.syncSignal)
-	return err
-}
-
-// sendSignal does nothing if signal is full or nil.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
-// runPositionSyncer keeps a second fsync off the path of each commit.
-func (s *Store) runPositionSyncer() {
-	ctx := s.reclaimer.lifetime
-	for waitForValue(ctx, s.position.syncSignal) && waitForValue(ctx, time.After(positionSyncDelay)) {
-		if err := s.position.file.SyncData(); err != nil {
-			s.failure.fail(describeRuntimeError(err))
-			return
-		}
-	}
+	return p.file.SyncData()
 }
 
 func (p *syncedPosition) closeFile() error {
 	if p.file == nil {
 		return nil
 	}
-	return errors.Join(p.file.SyncData(), p.file.Close())
+	return p.file.Close()
 }

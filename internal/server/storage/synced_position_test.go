@@ -16,7 +16,7 @@ func TestLossOfTheLastSyncedBatchIsDamage(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			store, killedDirectory := createPopulatedStore(t), t.TempDir()
-			mustWrite(t, store, newSet("last", lastValue))
+			mustWriteToLog(t, store, newSet("last", lastValue))
 			requireNoError(t, os.CopyFS(killedDirectory, os.DirFS(store.directory)))
 			requireNoError(t, store.Close())
 			for _, directory := range []string{killedDirectory, store.directory} {

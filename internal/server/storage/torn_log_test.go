@@ -15,11 +15,11 @@ func TestTornLogOfAnEarlierFormatOpens(t *testing.T) {
 	store, killedDirectory, generator := createPopulatedStore(t), t.TempDir(), newWorkload(2)
 	// An empty memtable keeps the following writes in one log.
 	requireNoError(t, store.database.Flush())
-	mustWrite(t, store, newSet("early", append([]byte(syncedMarker), generator.newValue(3*pageSize)...)))
+	mustWriteToLog(t, store, newSet("early", append([]byte(syncedMarker), generator.newValue(3*pageSize)...)))
 	for range 8 {
-		mustWrite(t, store, newSet("synced", []byte("value")))
+		mustWriteToLog(t, store, newSet("synced", []byte("value")))
 	}
-	mustWrite(t, store, newSet("torn", append([]byte(lastValueMarker), generator.newValue(70_000)...)))
+	mustWriteToLog(t, store, newSet("torn", append([]byte(lastValueMarker), generator.newValue(70_000)...)))
 	requireNoError(t, os.CopyFS(killedDirectory, os.DirFS(store.directory)))
 	older := identity{FormatVersion: firstPositionFormat - 1, DiskID: store.GetID()}
 	older.setOwner(testOwner)
