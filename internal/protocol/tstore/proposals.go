@@ -18,8 +18,9 @@ const (
 	appendIntervalPerPeer = 8 * time.Millisecond
 	// maxAppendInterval lets the next batch announce a commit, before a heartbeat would.
 	maxAppendInterval = activeHeartbeatInterval * 9 / 10
-	// A batch stops lingering once it has a write for each membersPerWrite members, which bounds the syncs of a write.
-	membersPerWrite = 5
+	// A batch stops lingering once it has minFullBatchSize writes, and one for each membersPerWrite members. That bounds
+	// the syncs of a write. See journal/write-cost.md.
+	minFullBatchSize, membersPerWrite = 5, 5
 )
 
 // fullDisksDuration spans the time until a flush that has failed is tried again.
@@ -112,7 +113,7 @@ func (q *proposalQueue) extendLinger(mayLinger bool) {
 // getAppendTime returns when the queue is due. A write that arrives during the interval starts it again. Writers that wait
 // for their previous write all arrive at its start, so they lose almost nothing.
 func (q *proposalQueue) getAppendTime() time.Duration {
-	if isFull := len(q.entries)+q.mergedCount >= len(q.nodes)/membersPerWrite; isFull || q.hasUrgentEntry || q.encodeSeal != nil {
+	if isFull := len(q.entries)+q.mergedCount >= max(minFullBatchSize, len(q.nodes)/membersPerWrite); isFull || q.hasUrgentEntry || q.encodeSeal != nil {
 		return q.nextAppendAt
 	}
 	return min(q.lingerUntil, q.nextAppendAt+GetMaxLinger(len(q.nodes)))
