@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
-	"github.com/jorvik-press/shiftkv/internal/server/storage"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const fixtureNodeCount = 9
@@ -22,15 +22,15 @@ const fixtureNodeCount = 9
 const newestFixtureFormat = 6
 
 // Every later version must open each format. Never edit or replace the fixture of a released format. To release
-// storage.FormatVersion, raise newestFixtureFormat and add the fixture with:
+// wire.ReleaseFormat, raise newestFixtureFormat and add the fixture with:
 //
 //	go test ./internal/integration -run TestClusterOfEachFormat -write-fixture
 func TestClusterOfEachFormatOpensAfterAllNodesWereKilled(t *testing.T) {
 	if *shouldWriteFixture {
-		writeFixture(t, getClusterFixturePath(storage.FormatVersion))
+		writeFixture(t, getClusterFixturePath(wire.ReleaseFormat))
 	}
-	if storage.FormatVersion > newestFixtureFormat+1 {
-		t.Fatalf("storage.FormatVersion is %d, but format %d has no fixture", storage.FormatVersion, newestFixtureFormat+1)
+	if wire.ReleaseFormat > newestFixtureFormat+1 {
+		t.Fatalf("wire.ReleaseFormat is %d, but format %d has no fixture", wire.ReleaseFormat, newestFixtureFormat+1)
 	}
 	t.Parallel()
 	for formatVersion := 1; formatVersion <= newestFixtureFormat; formatVersion++ {

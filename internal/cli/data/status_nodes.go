@@ -9,26 +9,18 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
-
-const maxListedNodes = 10
-
-func formatNodeList(ids []wire.NodeID) string {
-	if len(ids) > maxListedNodes {
-		return fmt.Sprintf("nodes %v and %d more", ids[:maxListedNodes], len(ids)-maxListedNodes)
-	}
-	return fmt.Sprintf("nodes %v", ids)
-}
 
 // listNodeFaults describes each kind of fault of a running node.
 func listNodeFaults(status adminapi.ClusterStatus) (faults []string) {
 	addFault := func(description string, hasFault func(adminapi.NodeHealth) bool) {
 		if ids := status.SelectNodes(hasFault); len(ids) > 0 {
-			faults = append(faults, formatNodeList(ids)+" "+description)
+			faults = append(faults, adminapi.FormatNodeList(ids)+" "+description)
 		}
 	}
+	addFault(fmt.Sprintf("do not serve, because they need a program that runs format %d", status.ActiveFormat), func(node adminapi.NodeHealth) bool { return node.HasFormatMismatch })
 	addFault("have a stalled disk", func(node adminapi.NodeHealth) bool { return node.IsDiskStalled })
 	addFault("have a full disk", func(node adminapi.NodeHealth) bool { return node.IsDiskFull })
 	addFault("have an expired TLS certificate", func(node adminapi.NodeHealth) bool { return node.IsCertificateExpired })
@@ -61,7 +53,7 @@ func checkNodesCanServe(status adminapi.ClusterStatus) error {
 	}
 	if !safety.CanPathsCarryWrites(status) {
 		blockedIDs := status.SelectNodes(adminapi.NodeHealth.HasFaultyPeerPath)
-		return fmt.Errorf("too few disks or zones can take a large value, because %s cannot reach their peers over TCP or with full-size datagrams", formatNodeList(blockedIDs))
+		return fmt.Errorf("too few disks or zones can take a large value, because %s cannot reach their peers over TCP or with full-size datagrams", adminapi.FormatNodeList(blockedIDs))
 	}
 	return nil
 }
@@ -80,11 +72,14 @@ func printNodeHealth(table io.Writer, status adminapi.ClusterStatus) {
 	for _, version := range slices.Sorted(maps.Keys(versionCounts)) {
 		fmt.Fprintf(table, "Software:\t%q on %d of %d nodes\n", version, versionCounts[version], len(status.NodeHealth))
 	}
+	if upgrade := admin.DescribeUpgrade(status); upgrade.State != adminapi.UpgradeComplete {
+		fmt.Fprintf(table, "Upgrade:\tto format %d is not complete: see \"shiftkv upgrade status\"\n", upgrade.TargetFormat)
+	}
 	if !expiring.CertificateExpiresAt.IsZero() {
 		fmt.Fprintf(table, "Certificates:\tfirst expiry at %s, on node %d\n", expiring.CertificateExpiresAt.UTC().Format(time.RFC3339), expiring.ID)
 	}
-	if ids := status.SelectNodes(func(node adminapi.NodeHealth) bool { return !node.IsReachable }); len(ids) > 0 {
-		fmt.Fprintf(table, "Unreachable:\t%s\n", formatNodeList(ids))
+	if ids := status.SelectNodes(func(node adminapi.NodeHealth) bool { return !node.IsReachable && !node.HasFormatMismatch }); len(ids) > 0 {
+		fmt.Fprintf(table, "Unreachable:\t%s\n", adminapi.FormatNodeList(ids))
 	}
 	printPublicAccess(table, status.PublicAccess)
 	for _, fault := range listNodeFaults(status) {

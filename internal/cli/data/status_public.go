@@ -105,7 +105,7 @@ func listPublicFaults(access adminapi.PublicAccess) (faults []string) {
 		for _, failure := range access.Failures {
 			ids = append(ids, failure.ID)
 		}
-		faults = append(faults, fmt.Sprintf("%s fail at their public URL, such as %q: %s", formatNodeList(ids), access.Failures[0].URL, access.Failures[0].Error))
+		faults = append(faults, fmt.Sprintf("%s fail at their public URL, such as %q: %s", adminapi.FormatNodeList(ids), access.Failures[0].URL, access.Failures[0].Error))
 	}
 	if access.UncheckedCount > 0 {
 		faults = append(faults, fmt.Sprintf("%d public URLs have not answered within --timeout", access.UncheckedCount))

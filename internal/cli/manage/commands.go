@@ -25,6 +25,7 @@ func AddCommands(root *cobra.Command) {
 		setup.NewParentCommand("token", "Create, list and revoke tokens", newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand()),
 		setup.NewParentCommand("relocation", "Start, pause and resume relocation", newRelocationStartCommand(),
 			newPauseCommand("pause", "Pause relocation; rotation continues", true), newPauseCommand("resume", "Resume relocation", false)),
+		setup.NewParentCommand("upgrade", "Follow and finalize a rolling upgrade", newUpgradeStatusCommand(), newUpgradeFinalizeCommand()),
 		newRotateCommand(), newExposureCommand(), newOffboardCommand(), newExplainCommand(), newAuditCommand(),
 	)
 	for _, parent := range root.Commands() {

@@ -48,6 +48,11 @@ type NodeHealth struct {
 	AreFullDatagramsLost bool `json:"are_full_datagrams_lost"`
 	// HasUnknownCommand means that the process has stopped in a group at a committed command that it cannot decode.
 	HasUnknownCommand bool `json:"has_unknown_command,omitempty"`
+	// ProgramFormat is the newest format that the node's program runs.
+	ProgramFormat wire.Format `json:"program_format,omitempty"`
+	// HasFormatMismatch means that the process runs, but does not serve, because its program does not run the active format.
+	// IsReachable is then false, and ProgramFormat and SoftwareVersion are known.
+	HasFormatMismatch bool `json:"has_format_mismatch,omitempty"`
 	// IsStopReserved is set from ReserveStops until the node is ready after a restart, or the reservation expires.
 	IsStopReserved bool `json:"is_stop_reserved,omitempty"`
 }

@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -49,3 +50,15 @@ func (status ClusterStatus) SelectNodes(isSelected func(NodeHealth) bool) (ids [
 	}
 	return ids
 }
+
+// FormatIDList abbreviates a long list.
+func FormatIDList[ID ~uint16](ids []ID) string {
+	const maxListedCount = 10
+	if len(ids) > maxListedCount {
+		return fmt.Sprintf("%v and %d more", ids[:maxListedCount], len(ids)-maxListedCount)
+	}
+	return fmt.Sprint(ids)
+}
+
+// FormatNodeList returns a phrase such as "nodes [1 2]".
+func FormatNodeList(ids []wire.NodeID) string { return "nodes " + FormatIDList(ids) }

@@ -37,6 +37,8 @@ type ClusterStatus struct {
 	// ShardCount is the number of data shards.
 	ShardCount            int `json:"shard_count"`
 	UnavailableShardCount int `json:"unavailable_shard_count"`
+	// ActiveFormat is the newest format that is known to be finalized.
+	ActiveFormat wire.Format `json:"active_format"`
 	// ExposureAgeSeconds is the age of the oldest live placement in the available shards. It is advisory, because it
 	// follows from the nodes' clocks.
 	ExposureAgeSeconds float64 `json:"exposure_age_seconds"`
@@ -107,6 +109,7 @@ type ShardStatus struct {
 	IsAvailable            bool          `json:"is_available"`
 	IsRestoring            bool          `json:"is_restoring,omitempty"`
 	Error                  string        `json:"error,omitempty"`
+	Format                 wire.Format   `json:"format,omitempty"`
 	Epoch                  wire.Epoch    `json:"epoch"`
 	Members                []wire.NodeID `json:"members"`
 	ActiveMembers          []wire.NodeID `json:"active_members"`
@@ -151,8 +154,9 @@ type NodeStatus struct {
 	ID         wire.NodeID `json:"id"`
 	ClusterID  string      `json:"cluster_id"`
 	ShardCount int         `json:"shard_count"`
-	// FormatVersion must be equal on all nodes of a cluster.
+	// FormatVersion is the active format, and ProgramFormat the newest that the node's program runs.
 	FormatVersion  int          `json:"format_version"`
+	ProgramFormat  wire.Format  `json:"program_format"`
 	IsReady        bool         `json:"is_ready"`
 	CatalogVersion wire.Version `json:"catalog_version,string"`
 	Nodes          []Node       `json:"nodes"`

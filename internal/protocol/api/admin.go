@@ -157,12 +157,17 @@ type NodeStatus struct {
 	// Time is the node's estimate of the cluster time, and ClockError how far its wall clock is ahead of that.
 	Time       wire.Timestamp
 	ClockError time.Duration
+	Formats    wire.Formats
+	// FormatMismatch, unless empty, says that the program of this node, or lately that of a peer, does not run the active format.
+	FormatMismatch string
 }
 
 // ReportedNode is a node of the roster. Report is nil if the node did not answer.
 type ReportedNode struct {
 	wire.Node
 	Report *wire.NodeReport
+	// FormatMismatch, unless nil, is the answer of a node without a Report, whose program does not run the active format.
+	FormatMismatch *wire.FormatNotice
 }
 
 // GroupSummary is one entry of the directory.

@@ -88,7 +88,7 @@ type shardBuilder struct {
 // group. The key ranges of two calls for one node do not overlap.
 func (l *InitialLayout) BuildShard(shard wire.ShardID, content InitialContent, storeRecords func(wire.NodeID, []env.Mutation) error) error {
 	descriptor := directory.DrawGenesisGroup(l.genesis, l.roster, shard)
-	snapshot := index.NewGenesisState(shard, nil, l.startsAt, index.DefaultResultRetention).GetSnapshot()
+	snapshot := index.NewGenesisState(shard, nil, l.startsAt, index.DefaultResultRetention).AdoptFormat(descriptor).GetSnapshot()
 	snapshot.Metadata.Version = max(snapshot.Metadata.Version, l.genesis.FirstVersion) + 1
 	b := &shardBuilder{
 		InitialLayout: l, shard: shard, content: content, version: snapshot.Metadata.Version,

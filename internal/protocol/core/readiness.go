@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
@@ -39,7 +40,7 @@ func (n *Node) startReadinessCheck() {
 				done(nil)
 				return
 			}
-			if now := clock.Now(); now >= nextLogAt {
+			if now := clock.Now(); now >= nextLogAt && n.endpoint.CheckFormat() == nil {
 				nextLogAt = now + readinessLogInterval
 				n.endpoint.Logger.Info("readiness waits for a shard", "shard", shard, "is_serving", isServing, "has_rotated", hasRotated, "is_verified", isVerified)
 			}
@@ -52,7 +53,8 @@ func (n *Node) startReadinessCheck() {
 	}
 	rpc.RunParallel(min(shardCount, maxCheckedShards), 1, waitForShard, func(error) {
 		if !hasAnswer {
-			n.endpoint.Logger.Warn("no shard answers this node: its peers are down or unreachable, or their roster no longer has its address or key")
+			n.endpoint.Logger.Warn("no shard answers this node: " +
+				cmp.Or(n.describeFormatMismatch(), "its peers are down or unreachable, or their roster no longer has its address or key"))
 			n.startReadinessCheck()
 		} else {
 			n.RefreshCatalog(func(error) {})

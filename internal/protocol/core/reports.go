@@ -51,7 +51,7 @@ func (n *Node) startReports() {
 	s.collections = rpc.Batcher[collectionWaiter]{Clock: n.endpoint.Clock, MaxRunning: maxRunningCollections, RunBatch: s.runCollection}
 	n.reports = s
 	n.AddReporter(func(report *wire.NodeReport) {
-		report.HasUnknownCommand = n.endpoint.Counters.UnknownCommands > 0
+		report.HasUnknownCommand, report.Formats = n.endpoint.Counters.UnknownCommands > 0, n.endpoint.GetFormats()
 		report.IsReady, report.CatalogVersion, report.Incarnation = n.GetNodeStatus().IsReady, n.directory.Catalog.Version, n.endpoint.Incarnation
 	})
 	rpc.Handle(n.endpoint, s.handleRequest)
@@ -131,7 +131,7 @@ func (s *reportService) runCollection(waiters []collectionWaiter) {
 }
 
 func (s *reportService) collectReports(roster []wire.Node, needsProbe bool, done func([]api.ReportedNode)) {
-	nodes := make([]api.ReportedNode, len(roster))
+	nodes, startedAt := make([]api.ReportedNode, len(roster)), s.endpoint.Clock.Now()
 	for index, node := range roster {
 		nodes[index].Node = node
 	}
@@ -141,6 +141,14 @@ func (s *reportService) collectReports(roster []wire.Node, needsProbe bool, done
 			nodes[index].Report, _ = reply.(*wire.NodeReport)
 			return true
 		},
-		Done: func() { done(nodes) },
+		Done: func() {
+			// A node that cannot decode the request has answered it with a notice.
+			for index, node := range nodes {
+				if node.Report == nil {
+					nodes[index].FormatMismatch = s.endpoint.FindFormatMismatch(node.ID, startedAt-formatMismatchLifetime)
+				}
+			}
+			done(nodes)
+		},
 	})
 }

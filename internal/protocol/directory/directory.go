@@ -46,7 +46,7 @@ func (o *Origin) Load(endpoint *rpc.Endpoint, genesis *wire.Genesis) (*Directory
 	}
 	d.requests.clock = endpoint.Clock
 	catalog.onChange = func() {
-		d.requests.observeSettings(catalog.Settings)
+		d.observeSettings()
 		d.learnResetGroups()
 	}
 	o.loadCount++
@@ -56,7 +56,7 @@ func (o *Origin) Load(endpoint *rpc.Endpoint, genesis *wire.Genesis) (*Directory
 	if err := catalog.load(genesis); err != nil {
 		return nil, err
 	}
-	d.requests.observeSettings(catalog.Settings)
+	d.observeSettings()
 	return d, endpoint.Disk.Scan([]byte{descriptorDiskPrefix}, func(key, value []byte) error {
 		descriptor := new(wire.Descriptor)
 		if err := wire.DecodeDiskRecord(value, descriptor); err != nil {
@@ -68,6 +68,11 @@ func (o *Origin) Load(endpoint *rpc.Endpoint, genesis *wire.Genesis) (*Directory
 		d.storeEntry(o.getEntry(descriptor))
 		return nil
 	})
+}
+
+func (d *Directory) observeSettings() {
+	d.endpoint.LearnFormat(d.Catalog.Settings.Format)
+	d.requests.observeSettings(d.Catalog.Settings)
 }
 
 // NewGenesisRoster returns the roster of a new cluster with the default sizes.
@@ -86,6 +91,7 @@ func DrawGenesisGroup(genesis *wire.Genesis, roster *Roster, shard wire.ShardID)
 	random := rand.New(rand.NewChaCha8(key))
 	descriptor := &wire.Descriptor{
 		Group: wire.GroupAddress{Shard: shard, Epoch: 1, ID: wire.GroupID(random.Uint64())}, DrawnAt: genesis.CreatedAt,
+		Order: wire.DrawOrder{Format: genesis.Settings.Format},
 	}
 	for len(descriptor.Members) < roster.GroupSize {
 		if node := roster.Nodes[random.IntN(len(roster.Nodes))]; descriptor.FindMember(node.ID) < 0 {

@@ -7,7 +7,12 @@ import (
 
 // GetSuccessorOrder returns the order of a group that is drawn now for epoch.
 func (d *Directory) GetSuccessorOrder(predecessor *wire.Descriptor, epoch wire.Epoch) wire.DrawOrder {
-	return predecessor.Order.AddRequests(d.requests.due, epoch)
+	order := predecessor.Order.AddRequests(d.requests.due, epoch)
+	// The probes carry the active format, so no older program answers them.
+	if active := d.endpoint.GetActiveFormat(); active > predecessor.GetFormat() {
+		order.Format = active
+	}
+	return order
 }
 
 // rotationRequests delays each request to rotate until its cutoff has passed. This node learns of a request after its

@@ -62,6 +62,7 @@ func (s *State) applyCommand(command *wire.Command) Effect {
 		version := s.Metadata.Version
 		if s.applyWrites(body, command, &effect); s.Metadata.Version != version {
 			effect.Changed = new(wire.NewSingleKeyRange(body.Record.Key))
+			s.Metadata.ApplyNextFormatRules(body)
 		}
 		s.findUnstoredValues(body, command.Merged, &effect)
 		// Each of the writes has charged its own token.

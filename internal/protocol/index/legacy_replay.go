@@ -33,8 +33,18 @@ func (s *State) isLegacy() bool { return s.Metadata.Format == 0 }
 func (s *State) upgradeLegacyState() {
 	if s.isLegacy() {
 		s.getLegacyShard().Upgrade()
-		s.Metadata.Format = wire.FormatVersion
+		s.Metadata.Format = wire.FirstRollingFormat
 	}
+}
+
+// AdoptFormat makes s, the initial state of a group, follow the rules of the format in that group's descriptor. Every
+// member does so before the first entry, so this is also where a format converts the state.
+func (s *State) AdoptFormat(descriptor *wire.Descriptor) *State {
+	if format := descriptor.GetFormat(); format > wire.FirstRollingFormat {
+		s.upgradeLegacyState()
+		s.Metadata.Format = max(s.Metadata.Format, format)
+	}
+	return s
 }
 
 func (s *State) getLegacyShard() *legacy.Shard {

@@ -152,7 +152,7 @@ func (s *State) StartSuccessor() *State {
 	next := s.Clone()
 	next.Epoch, next.Applied, next.Successor = s.Successor.Group.Epoch, wire.InitialPosition, nil
 	next.TermEnds = nil
-	return next
+	return next.AdoptFormat(s.Successor)
 }
 
 // FindRecent returns the record of key in recent, or nil. The caller must not modify it.

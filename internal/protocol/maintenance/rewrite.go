@@ -247,7 +247,7 @@ func (r *rewrite) storePage(row *wire.Page, records []wire.Record, done func(err
 		return
 	}
 	// A key names one page, whereas pages of different shards can have the same Start, and would share their roots.
-	m.objects.Put(r.newPutOperation(), records[0].Key, page.Encode(records), func(reference *wire.Reference, sequences []wire.CopySequence, err error) {
+	m.objects.Put(r.newPutOperation(), records[0].Key, page.EncodeInFormat(records, m.endpoint.GetActiveFormat()), func(reference *wire.Reference, sequences []wire.CopySequence, err error) {
 		if err == nil {
 			r.copies.sequences = append(r.copies.sequences, sequences...)
 			row.Object, row.OldestEpoch, row.OldestPlacedAt = *reference, reference.Epoch, reference.PlacedAt

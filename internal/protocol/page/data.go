@@ -27,8 +27,11 @@ const (
 
 var errMalformedPage = errors.New("index page is malformed")
 
-// Encode encodes records, which must be sorted by key and fewer than 65,536.
-func Encode(records []wire.Record) Data {
+// Encode is EncodeInFormat for wire.FirstRollingFormat, which every program reads.
+func Encode(records []wire.Record) Data { return EncodeInFormat(records, wire.FirstRollingFormat) }
+
+// EncodeInFormat encodes records, which must be sorted by key and fewer than 65,536. format is the node's active one.
+func EncodeInFormat(records []wire.Record, format wire.Format) Data {
 	prefix := ""
 	if len(records) > 0 {
 		first, last := records[0].Key, records[len(records)-1].Key
@@ -36,11 +39,12 @@ func Encode(records []wire.Record) Data {
 	}
 	headerSize := pageHeaderSize + pageOffsetSize*len(records)
 	data := make([]byte, headerSize, headerSize+getTotalSize(records)-len(prefix)*max(0, len(records)-1))
-	data[0] = wire.FormatVersion
+	data[0] = byte(format)
 	binary.BigEndian.PutUint16(data[1:], uint16(len(records)))
 	data = appendText(data, prefix)
 	for index := range records {
-		data = appendRecord(data, &records[index], len(prefix))
+		start := len(data)
+		data = appendNextFormatChecksum(appendRecord(data, &records[index], len(prefix)), start)
 		binary.BigEndian.PutUint32(data[pageHeaderSize+pageOffsetSize*index:], uint32(len(data)))
 	}
 	return data
@@ -80,7 +84,7 @@ func (l *layout) getEncodedRecord(index int) []byte {
 	if start > end || end > len(l.data) {
 		return nil
 	}
-	return l.data[start:end]
+	return l.data.trimNextFormatChecksum(l.data[start:end])
 }
 
 // getKeySuffix returns the key of a record without the prefix.

@@ -95,8 +95,8 @@ func TestPageEncodingMatchesGoldenBytes(t *testing.T) {
 	records := []wire.Record{{Key: "ka", Version: 1, Inline: []byte("x")}, {Key: "kb", Version: 2, Value: reference}}
 	goldenByVersion := map[int]string{7: "07" + "0002" + "00000012" + "0000004d" + "016b" + "0161" + "01" + "04" + "78" +
 		"0162" + "02" + "02" + "d1" + strings.Repeat("00", 31) + "5e" + strings.Repeat("00", 15) + "ac02" + "03" + "04" + "020009"}
-	if actual := hex.EncodeToString(Encode(records)); actual != goldenByVersion[wire.FormatVersion] {
-		t.Errorf("page = %s, expected %s: a change requires a new wire.FormatVersion", actual, goldenByVersion[wire.FormatVersion])
+	if actual := hex.EncodeToString(Encode(records)); actual != goldenByVersion[wire.FirstRollingFormat] {
+		t.Errorf("page = %s, expected %s: a change requires a new format and a gate", actual, goldenByVersion[wire.FirstRollingFormat])
 	}
 }
 

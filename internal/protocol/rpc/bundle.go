@@ -32,7 +32,7 @@ func (e *Endpoint) sendBundled(to wire.NodeID, envelope wire.Envelope) {
 	if e.bundles == nil {
 		e.bundles = map[wire.NodeID]*bundle{}
 	}
-	payload, pending := wire.EncodeMessage(envelope), e.bundles[to]
+	payload, pending := e.encodeMessage(envelope), e.bundles[to]
 	if pending == nil || pending.byteCount+len(payload) > maxBundleSize {
 		pending = new(bundle)
 		e.bundles[to] = pending

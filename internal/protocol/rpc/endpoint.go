@@ -35,6 +35,7 @@ type Endpoint struct {
 	activePeers   []wire.NodeID
 	bundles       map[wire.NodeID]*bundle
 	deferredSync  deferredSyncDisk
+	formats       formatState
 }
 
 // call is a request that has not been answered.
@@ -66,6 +67,7 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 		nextRequestID: environment.Random.Uint64()>>1 + 1,
 		repeats:       hedging.Limiter{PerCall: repeatsPerCall, PerSecond: repeatsPerSecond, Capacity: maxRepeatBalance, Balance: maxRepeatBalance},
 		health:        selfHealth{isSampled: map[wire.NodeID]bool{}},
+		formats:       newFormatState(wire.FormatVersion, ""),
 	}
 	e.deferredSync.Disk, e.Disk = environment.Disk, &e.deferredSync
 	Handle(e, e.handleWaitNotice)
@@ -133,12 +135,14 @@ func (e *Endpoint) SendEnvelope(to wire.NodeID, envelope wire.Envelope) {
 		e.Clock.RunAfterBatch(func() { e.dispatch(to, envelope) })
 		return
 	}
-	e.Network.Send(to, wire.EncodeMessage(envelope))
+	e.Network.Send(to, e.encodeMessage(envelope))
 }
 
 // HandleMessage counts and dispatches a message from a peer.
 func (e *Endpoint) HandleMessage(from wire.NodeID, payload []byte) {
-	e.handlePayload(from, payload, false)
+	if e.formats.isCurrent(payload) || e.handleOtherFormat(from, payload) {
+		e.handlePayload(from, payload, false)
+	}
 }
 
 func (e *Endpoint) handlePayload(from wire.NodeID, payload []byte, isBundled bool) {

@@ -40,7 +40,8 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 			Shard: state.Shard, Epoch: state.Epoch, Members: g.nodes, PageCount: state.GetPageCount(), ResultCount: state.GetResultCount(),
 			Watermark: state.Watermark, Version: state.Metadata.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.hasLeader(),
 		}
-		status.WriteIDFloor = state.Metadata.WriteIDTime
+		status.Format, status.WriteIDFloor = g.descriptor.GetFormat(), state.Metadata.WriteIDTime
+		status.SetNextFormatFields(&state.Metadata)
 		status.ExpiresCurrentIDs = s.endpoint.HasClusterTime() && status.WriteIDFloor > s.endpoint.GetTimestamp().Add(2*wire.MaxClockSkew)
 		status.NewestWriteTime = state.GetNewestWriteTime(s.endpoint.GetTimestamp())
 		status.RollbackLimit, status.NeedsSalvage = g.quorums.RollbackLimit, state.NeedsSalvage()

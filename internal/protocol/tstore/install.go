@@ -54,7 +54,7 @@ func (i *installer) startInstall(source wire.NodeID) {
 // sender keeps the member's term and vote.
 func (i *installer) installState(state *index.State) {
 	if !i.machine.hasState() {
-		i.raft.stepSnapshot(&pb.Message{Type: pb.MsgSnap.Enum()}, state)
+		i.raft.stepSnapshot(&pb.Message{Type: pb.MsgSnap.Enum()}, state.AdoptFormat(i.descriptor))
 	}
 }
 

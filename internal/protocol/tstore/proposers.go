@@ -142,7 +142,7 @@ func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 		caller.Reply(sentResult)
 	case refusal != nil:
 		caller.Reply(refusal)
-	case properties.IsLeaderOnly || request.Command.Nonce == 0:
+	case properties.IsLeaderOnly || request.Command.Nonce == 0 || request.Command.GetRequiredFormat() > g.descriptor.GetFormat():
 		caller.Reply(&wire.Result{Status: wire.StatusMalformed})
 	// A state that may lack acknowledged writes must not decide a client's condition or the result of its write ID.
 	case properties.IsFromClient && s.IsClosedByDivergence(g.machine.state):

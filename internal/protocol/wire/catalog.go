@@ -148,6 +148,8 @@ type Settings struct {
 	PrefixVersion Version
 	// EarlierCutoffs has the previous values of RelayoutCutoff, newest first, and then zeros.
 	EarlierCutoffs [15]Timestamp
+	// Format is the last format that an administrator has finalized, or else that of the cluster file.
+	Format Format
 }
 
 // Genesis is the content of the cluster file: the initial catalog and the constants of a cluster.

@@ -14,13 +14,6 @@ import (
 
 //msgp:ignore Envelope
 
-// FormatVersion is the first byte of every peer message and of every checksummed disk record.
-const FormatVersion = 7
-
-// IsReadableFormat reports whether this program reads data that was stored in the given format version.
-// A peer message must have exactly FormatVersion.
-func IsReadableFormat(version int) bool { return version >= 1 && version <= FormatVersion }
-
 // Value is a pointer to any type of this package that has an encoding.
 type Value interface {
 	msgp.MarshalSizer
@@ -86,6 +79,8 @@ const MaxTimeout = math.MaxUint16 * time.Millisecond
 
 // Envelope is one peer message.
 type Envelope struct {
+	// Format is the sender's active format. Zero encodes as FirstRollingFormat.
+	Format  Format
 	Class   Class
 	IsReply bool
 	// RequestID is zero if no reply is expected. It does not repeat across process starts.
@@ -157,7 +152,7 @@ func EncodeMessage(envelope Envelope) []byte {
 	if hasWaits {
 		flags |= waitsFlag
 	}
-	buffer := append(make([]byte, 0, envelopeHeaderSize+envelope.Body.Msgsize()), FormatVersion, kind, flags)
+	buffer := append(make([]byte, 0, envelopeHeaderSize+envelope.Body.Msgsize()), byte(envelope.Format.Resolve()), kind, flags)
 	buffer = binary.BigEndian.AppendUint64(buffer, envelope.RequestID)
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(envelope.Timeout.Milliseconds()))
 	if hasWaits {
@@ -168,12 +163,15 @@ func EncodeMessage(envelope Envelope) []byte {
 	return AppendValue(buffer, envelope.Body)
 }
 
-// DecodeMessage reverses EncodeMessage. The body may refer to payload.
+// DecodeMessage reverses EncodeMessage. The body may refer to payload. It fails for a body that uses a later format than
+// that of the message, because a node must hold nothing that its previous program could not read.
 func DecodeMessage(payload []byte) (Envelope, error) {
-	if len(payload) < envelopeHeaderSize || payload[0] != FormatVersion || int(payload[1]) >= len(messageTypes) {
-		return Envelope{}, fmt.Errorf("message of %d bytes has no header of format version %d", len(payload), FormatVersion)
+	format := GetMessageFormat(payload)
+	if format < FirstRollingFormat || format > FormatVersion || int(payload[1]) >= len(messageTypes) {
+		return Envelope{}, fmt.Errorf("message of %d bytes has no header of formats %d to %d", len(payload), FirstRollingFormat, FormatVersion)
 	}
 	envelope := Envelope{
+		Format:    format,
 		Class:     Class(payload[2] &^ (replyFlag | waitsFlag)),
 		IsReply:   payload[2]&replyFlag != 0,
 		RequestID: binary.BigEndian.Uint64(payload[3:]),
@@ -189,14 +187,26 @@ func DecodeMessage(payload []byte) (Envelope, error) {
 			envelope.Waits[cause], body = binary.BigEndian.Uint16(body), body[2:]
 		}
 	}
-	return envelope, DecodeValue(body, envelope.Body)
+	err := DecodeValue(body, envelope.Body)
+	if err == nil && format < FormatVersion && GetRequiredFormat(envelope.Body) > format {
+		err = fmt.Errorf("message of format %d has a %T of format %d", format, envelope.Body, GetRequiredFormat(envelope.Body))
+	}
+	return envelope, err
+}
+
+// GetMessageFormat returns the first byte of payload, or zero if it is too short for a message of any format.
+func GetMessageFormat(payload []byte) Format {
+	if len(payload) < envelopeHeaderSize {
+		return 0
+	}
+	return Format(payload[0])
 }
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-// EncodeDiskRecord returns the format version, the encoding of value, and the CRC-32C of both.
+// EncodeDiskRecord returns the required format of value, its encoding, and the CRC-32C of both.
 func EncodeDiskRecord(value Value) []byte {
-	data := AppendValue(append(make([]byte, 0, 1+value.Msgsize()+crc32.Size), FormatVersion), value)
+	data := AppendValue(append(make([]byte, 0, 1+value.Msgsize()+crc32.Size), byte(GetRequiredFormat(value))), value)
 	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
 }
 

@@ -89,16 +89,21 @@ func (c *Command) UnmarshalMsg(data []byte) (rest []byte, err error) {
 	return rest, nil
 }
 
-// In a log entry, a command follows its format version, its kind and the hash of its key, which a barrier reads
+// In a log entry, a command follows its required format, its kind and the hash of its key, which a barrier reads
 // without decoding the rest.
 const commandHeaderSize = 10
 
 func (c *Command) getHeader() (header [commandHeaderSize]byte) {
-	header[0], header[1] = FormatVersion, byte(c.GetKind())
+	header[0], header[1] = byte(c.GetRequiredFormat()), byte(c.GetKind())
 	if write, isWrite := c.Body.(*Write); isWrite {
 		binary.BigEndian.PutUint64(header[2:], uint64(HashKey(write.Record.Key)))
 	}
 	return header
+}
+
+// GetRequiredFormat returns the oldest format of a group that can apply c.
+func (c *Command) GetRequiredFormat() Format {
+	return max(c.GetKind().GetProperties().FirstFormat, GetRequiredFormat(c))
 }
 
 // EncodeCommand returns the form of command in a log entry.
@@ -131,7 +136,7 @@ func GetCommandKind(data []byte) CommandKind {
 	if len(data) < commandHeaderSize {
 		return 0
 	}
-	format, kind := data[0], CommandKind(data[1])
+	format, kind := Format(data[0]), CommandKind(data[1])
 	if properties := kind.GetProperties(); properties.body == nil || format < properties.FirstFormat || format > FormatVersion {
 		return 0
 	}

@@ -47,7 +47,7 @@ type CommandProperties struct {
 	// body has the type of Command.Body. A Swap has one of three kinds, and any other type has one.
 	body CommandBody
 	// FirstFormat is the first format version that has the kind. An entry of an earlier format cannot have it.
-	FirstFormat uint8
+	FirstFormat Format
 	Scope       Scope
 	// SkipsZoneConfirmation means that StatusApplied reports no saved data, so the result need not survive the loss of a zone.
 	SkipsZoneConfirmation bool

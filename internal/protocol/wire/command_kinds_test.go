@@ -47,7 +47,7 @@ func TestUnknownCommandIsRefusedAndAffectsAllKeys(t *testing.T) {
 		"next kind":      slices.Concat([]byte{FormatVersion, byte(commandKindEnd)}, known[2:]),
 		"zero kind":      slices.Concat([]byte{FormatVersion, 0}, known[2:]),
 		"later format":   slices.Concat([]byte{FormatVersion + 1}, known[1:]),
-		"earlier format": slices.Concat([]byte{KindNoOp.GetProperties().FirstFormat - 1}, known[1:]),
+		"earlier format": slices.Concat([]byte{byte(KindNoOp.GetProperties().FirstFormat) - 1}, known[1:]),
 		"short header":   known[:commandHeaderSize-1],
 	} {
 		if _, err := DecodeCommand(data); err == nil {

@@ -17,6 +17,8 @@ type CopyUpdate struct {
 
 // Write stores Record, under a version that the state machine assigns.
 type Write struct {
+	NextFormatWrite `msg:",flatten"`
+
 	ID WriteID
 	// Fingerprint detects a reused ID. It is a hash of the request, or random with a derived ID, which has such a hash.
 	Fingerprint uint64

@@ -47,6 +47,9 @@ type Descriptor struct {
 	Order  DrawOrder
 }
 
+// GetFormat returns the format of the group's commands and state. That of a successor is never older.
+func (d *Descriptor) GetFormat() Format { return d.Order.Format.Resolve() }
+
 // GetNodes returns the members' node IDs.
 func (d *Descriptor) GetNodes() []NodeID {
 	ids := make([]NodeID, len(d.Members))

@@ -16,6 +16,8 @@ type DrawOrder struct {
 	// last relocation of a prefix, up to RotationVersion.
 	RelayoutEpoch Epoch
 	PrefixEpoch   Epoch
+	// Format was active before the draw, so every node that answered the probe runs it. The group uses it for its whole life.
+	Format Format
 }
 
 // AddRequests returns the order of a successor in epoch, which is drawn after the requests of settings.

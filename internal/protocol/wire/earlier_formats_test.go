@@ -12,8 +12,8 @@ import (
 
 // The golden file of a released format is never edited.
 func TestStoredValuesOfEarlierFormatsKeepTheirMeaning(t *testing.T) {
-	currentLines := describeFormat()
-	for version := 1; version < FormatVersion; version++ {
+	currentLines := describeFormat(FirstRollingFormat)
+	for version := 1; version < FirstRollingFormat; version++ {
 		sample.VisitGoldenLines(t, "testdata", version, func(line string, data []byte) {
 			switch words := strings.Fields(line); {
 			case words[0] == "message":

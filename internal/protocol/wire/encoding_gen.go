@@ -3043,13 +3043,14 @@ func (z DivergenceReport) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z DrawOrder) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *DrawOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.RotationVersion))
 	o = msgp.AppendUint64(o, uint64(z.RelayoutEpoch))
 	o = msgp.AppendUint64(o, uint64(z.PrefixEpoch))
+	o = msgp.AppendUint8(o, uint8(z.Format))
 	return
 }
 
@@ -3098,6 +3099,18 @@ func (z *DrawOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
+			z.Format = Format(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3111,8 +3124,8 @@ func (z *DrawOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z DrawOrder) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *DrawOrder) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size
 	return
 }
 
@@ -3511,6 +3524,211 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowRequest) Msgsize() (s int) {
 	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Format) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Format) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Format(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Format) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FormatNotice) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, uint8(z.Formats.Active))
+	o = msgp.AppendUint8(o, uint8(z.Formats.Oldest))
+	o = msgp.AppendUint8(o, uint8(z.Formats.Newest))
+	o = msgp.AppendString(o, z.SoftwareVersion)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FormatNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Formats")
+			return
+		}
+		for zb0002 > 0 {
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Formats", "Active")
+					return
+				}
+				z.Formats.Active = Format(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			{
+				var zb0004 uint8
+				zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Formats", "Oldest")
+					return
+				}
+				z.Formats.Oldest = Format(zb0004)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			{
+				var zb0005 uint8
+				zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Formats", "Newest")
+					return
+				}
+				z.Formats.Newest = Format(zb0005)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SoftwareVersion, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SoftwareVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FormatNotice) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.SoftwareVersion)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Formats) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, uint8(z.Active))
+	o = msgp.AppendUint8(o, uint8(z.Oldest))
+	o = msgp.AppendUint8(o, uint8(z.Newest))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Formats) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Active")
+				return
+			}
+			z.Active = Format(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Oldest")
+				return
+			}
+			z.Oldest = Format(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Newest")
+				return
+			}
+			z.Newest = Format(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Formats) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 
@@ -6374,8 +6592,8 @@ func (z NodeID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendString(o, z.SoftwareVersion)
 	o = msgp.AppendInt64(o, int64(z.CertificateExpiresAt))
 	o = msgp.AppendBool(o, z.IsDiskStalled)
@@ -6392,6 +6610,11 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	o = msgp.AppendBool(o, z.AreFullDatagramsLost)
 	o = msgp.AppendBool(o, z.HasUnknownCommand)
+	o, err = z.Formats.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Formats")
+		return
+	}
 	return
 }
 
@@ -6403,8 +6626,8 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 13 {
-		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
+	if zb0001 != 14 {
+		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
 	}
 	z.SoftwareVersion, bts, err = msgp.ReadStringBytes(bts)
@@ -6501,13 +6724,18 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HasUnknownCommand")
 		return
 	}
+	bts, err = z.Formats.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Formats")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeReport) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.SoftwareVersion) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.RefillingShards) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.SoftwareVersion) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.RefillingShards) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.Formats.Msgsize()
 	return
 }
 
@@ -10458,8 +10686,8 @@ func (z *Seed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendDuration(o, z.EpochDuration)
 	o = msgp.AppendDuration(o, z.RelocationPeriod)
 	o = msgp.AppendBool(o, z.IsRelocationPaused)
@@ -10480,6 +10708,7 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.EarlierCutoffs {
 		o = msgp.AppendInt64(o, int64(z.EarlierCutoffs[za0001]))
 	}
+	o = msgp.AppendUint8(o, uint8(z.Format))
 	return
 }
 
@@ -10684,6 +10913,18 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0014 uint8
+			zb0014, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
+			z.Format = Format(zb0014)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10698,7 +10939,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 3 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes)) + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (15 * (msgp.Int64Size))
+	s = 3 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes)) + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (15 * (msgp.Int64Size)) + msgp.Uint8Size
 	return
 }
 
@@ -10727,549 +10968,6 @@ func (z *ShardID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ShardID) Msgsize() (s int) {
 	s = msgp.Uint16Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ShardMetadata) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
-	o = msgp.AppendUint8(o, z.Format)
-	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
-	o = msgp.AppendUint64(o, uint64(z.Version))
-	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
-	o = msgp.AppendInt64(o, int64(z.ReplacedWriteIDTime))
-	o = msgp.AppendInt64(o, int64(z.CancelledIDTime))
-	o = msgp.AppendInt64(o, int64(z.CatchUpTime))
-	o = msgp.AppendUint32(o, uint32(z.RestoringGeneration))
-	o = msgp.AppendUint32(o, uint32(z.RestoredGeneration))
-	o = msgp.AppendUint64(o, uint64(z.OpeningVersion))
-	o = msgp.AppendInt64(o, int64(z.DerivedIDTime))
-	o = msgp.AppendInt64(o, int64(z.StrictDerivedIDTime))
-	o = msgp.AppendInt64(o, int64(z.LegacyDerivedIDTime))
-	o = msgp.AppendInt64(o, int64(z.KeyMarkerTime))
-	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
-	o = msgp.AppendUint64(o, uint64(z.AcknowledgedEpoch))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Format, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Format")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CatalogVersion")
-				return
-			}
-			z.CatalogVersion = Version(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Version")
-				return
-			}
-			z.Version = Version(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0004 int64
-			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "WriteIDTime")
-				return
-			}
-			z.WriteIDTime = Timestamp(zb0004)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0005 int64
-			zb0005, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ReplacedWriteIDTime")
-				return
-			}
-			z.ReplacedWriteIDTime = Timestamp(zb0005)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0006 int64
-			zb0006, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CancelledIDTime")
-				return
-			}
-			z.CancelledIDTime = Timestamp(zb0006)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0007 int64
-			zb0007, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CatchUpTime")
-				return
-			}
-			z.CatchUpTime = Timestamp(zb0007)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RestoringGeneration")
-				return
-			}
-			z.RestoringGeneration = Generation(zb0008)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RestoredGeneration")
-				return
-			}
-			z.RestoredGeneration = Generation(zb0009)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0010 uint64
-			zb0010, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "OpeningVersion")
-				return
-			}
-			z.OpeningVersion = Version(zb0010)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0011 int64
-			zb0011, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "DerivedIDTime")
-				return
-			}
-			z.DerivedIDTime = Timestamp(zb0011)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0012 int64
-			zb0012, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "StrictDerivedIDTime")
-				return
-			}
-			z.StrictDerivedIDTime = Timestamp(zb0012)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0013 int64
-			zb0013, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "LegacyDerivedIDTime")
-				return
-			}
-			z.LegacyDerivedIDTime = Timestamp(zb0013)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0014 int64
-			zb0014, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "KeyMarkerTime")
-				return
-			}
-			z.KeyMarkerTime = Timestamp(zb0014)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0015 uint64
-			zb0015, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "DivergedEpoch")
-				return
-			}
-			z.DivergedEpoch = Epoch(zb0015)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0016 uint64
-			zb0016, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "AcknowledgedEpoch")
-				return
-			}
-			z.AcknowledgedEpoch = Epoch(zb0016)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ShardMetadata) Msgsize() (s int) {
-	s = 3 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 29
-	o = append(o, 0xdc, 0x0, 0x1d)
-	o = msgp.AppendUint16(o, uint16(z.Shard))
-	o = msgp.AppendUint64(o, uint64(z.Epoch))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
-	for za0001 := range z.Members {
-		o = msgp.AppendUint16(o, uint16(z.Members[za0001]))
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.ActiveMembers)))
-	for za0002 := range z.ActiveMembers {
-		o = msgp.AppendUint16(o, uint16(z.ActiveMembers[za0002]))
-	}
-	o = msgp.AppendUint16(o, uint16(z.Leader))
-	o = msgp.AppendBool(o, z.HasLeader)
-	o = msgp.AppendInt64(o, int64(z.GroupDrawnAt))
-	o = msgp.AppendInt64(o, int64(z.OldestPlacementAt))
-	o = msgp.AppendInt(o, z.PendingRelocationCount)
-	o = msgp.AppendInt(o, z.PageCount)
-	o = msgp.AppendInt(o, z.PagedKeyCount)
-	o = msgp.AppendInt(o, z.RecentCount)
-	o = msgp.AppendInt(o, z.ResultCount)
-	o = msgp.AppendUint64(o, uint64(z.Watermark))
-	o = msgp.AppendUint64(o, uint64(z.Version))
-	o = msgp.AppendBool(o, z.IsRestoring)
-	o = msgp.AppendInt64(o, int64(z.NewestWriteTime))
-	o = msgp.AppendInt64(o, int64(z.WriteIDFloor))
-	o = msgp.AppendBool(o, z.ExpiresCurrentIDs)
-	o = msgp.AppendInt(o, z.RollbackLimit)
-	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
-	o, err = z.Copies.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Copies")
-		return
-	}
-	o = msgp.AppendBool(o, z.IsFull)
-	o = msgp.AppendBool(o, z.HasDrainingPredecessor)
-	o = msgp.AppendBool(o, z.NeedsSalvage)
-	o = msgp.AppendUint64(o, uint64(z.RotationVersion))
-	o = msgp.AppendUint64(o, uint64(z.RelayoutVersion))
-	o = msgp.AppendUint64(o, uint64(z.SettingsVersion))
-	o = msgp.AppendUint64(o, uint64(z.OldestEpoch))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 29 {
-		err = msgp.ArrayError{Wanted: 29, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint16
-		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Shard")
-			return
-		}
-		z.Shard = ShardID(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
-			return
-		}
-		z.Epoch = Epoch(zb0003)
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Members")
-		return
-	}
-	if cap(z.Members) >= int(zb0004) {
-		z.Members = (z.Members)[:zb0004]
-	} else {
-		z.Members = make([]NodeID, zb0004)
-	}
-	for za0001 := range z.Members {
-		{
-			var zb0005 uint16
-			zb0005, bts, err = msgp.ReadUint16Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Members", za0001)
-				return
-			}
-			z.Members[za0001] = NodeID(zb0005)
-		}
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ActiveMembers")
-		return
-	}
-	if cap(z.ActiveMembers) >= int(zb0006) {
-		z.ActiveMembers = (z.ActiveMembers)[:zb0006]
-	} else {
-		z.ActiveMembers = make([]NodeID, zb0006)
-	}
-	for za0002 := range z.ActiveMembers {
-		{
-			var zb0007 uint16
-			zb0007, bts, err = msgp.ReadUint16Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ActiveMembers", za0002)
-				return
-			}
-			z.ActiveMembers[za0002] = NodeID(zb0007)
-		}
-	}
-	{
-		var zb0008 uint16
-		zb0008, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Leader")
-			return
-		}
-		z.Leader = NodeID(zb0008)
-	}
-	z.HasLeader, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasLeader")
-		return
-	}
-	{
-		var zb0009 int64
-		zb0009, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "GroupDrawnAt")
-			return
-		}
-		z.GroupDrawnAt = Timestamp(zb0009)
-	}
-	{
-		var zb0010 int64
-		zb0010, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "OldestPlacementAt")
-			return
-		}
-		z.OldestPlacementAt = Timestamp(zb0010)
-	}
-	z.PendingRelocationCount, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PendingRelocationCount")
-		return
-	}
-	z.PageCount, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PageCount")
-		return
-	}
-	z.PagedKeyCount, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PagedKeyCount")
-		return
-	}
-	z.RecentCount, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RecentCount")
-		return
-	}
-	z.ResultCount, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ResultCount")
-		return
-	}
-	{
-		var zb0011 uint64
-		zb0011, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Watermark")
-			return
-		}
-		z.Watermark = Epoch(zb0011)
-	}
-	{
-		var zb0012 uint64
-		zb0012, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		z.Version = Version(zb0012)
-	}
-	z.IsRestoring, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsRestoring")
-		return
-	}
-	{
-		var zb0013 int64
-		zb0013, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "NewestWriteTime")
-			return
-		}
-		z.NewestWriteTime = Timestamp(zb0013)
-	}
-	{
-		var zb0014 int64
-		zb0014, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "WriteIDFloor")
-			return
-		}
-		z.WriteIDFloor = Timestamp(zb0014)
-	}
-	z.ExpiresCurrentIDs, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ExpiresCurrentIDs")
-		return
-	}
-	z.RollbackLimit, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RollbackLimit")
-		return
-	}
-	{
-		var zb0015 uint64
-		zb0015, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "DivergedEpoch")
-			return
-		}
-		z.DivergedEpoch = Epoch(zb0015)
-	}
-	bts, err = z.Copies.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Copies")
-		return
-	}
-	z.IsFull, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsFull")
-		return
-	}
-	z.HasDrainingPredecessor, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasDrainingPredecessor")
-		return
-	}
-	z.NeedsSalvage, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "NeedsSalvage")
-		return
-	}
-	{
-		var zb0016 uint64
-		zb0016, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RotationVersion")
-			return
-		}
-		z.RotationVersion = Version(zb0016)
-	}
-	{
-		var zb0017 uint64
-		zb0017, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RelayoutVersion")
-			return
-		}
-		z.RelayoutVersion = Version(zb0017)
-	}
-	{
-		var zb0018 uint64
-		zb0018, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SettingsVersion")
-			return
-		}
-		z.SettingsVersion = Version(zb0018)
-	}
-	{
-		var zb0019 uint64
-		zb0019, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "OldestEpoch")
-			return
-		}
-		z.OldestEpoch = Epoch(zb0019)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ShardStatus) Msgsize() (s int) {
-	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -14174,184 +13872,6 @@ func (z *WakeNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WakeNotice) Msgsize() (s int) {
 	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
-	o = msgp.AppendBytes(o, (z.ID)[:])
-	o = msgp.AppendUint64(o, z.Fingerprint)
-	o, err = z.Record.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Record")
-		return
-	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Condition.IfMatch.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Condition", "IfMatch")
-		return
-	}
-	o, err = z.Condition.IfNoneMatch.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Condition", "IfNoneMatch")
-		return
-	}
-	o = msgp.AppendBytes(o, (z.PageSeed)[:])
-	o = msgp.AppendUint64(o, uint64(z.PageVersion))
-	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
-	o = msgp.AppendBool(o, z.IsIDOld)
-	o = msgp.AppendUint64(o, z.IDScope)
-	o = msgp.AppendInt64(o, int64(z.RetainedUntil))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fingerprint")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Record.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Record")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Condition")
-			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Condition.IfMatch.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Condition", "IfMatch")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Condition.IfNoneMatch.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Condition", "IfNoneMatch")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = msgp.ReadExactBytes(bts, (z.PageSeed)[:])
-		if err != nil {
-			err = msgp.WrapError(err, "PageSeed")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "PageVersion")
-				return
-			}
-			z.PageVersion = Version(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CatalogVersion")
-				return
-			}
-			z.CatalogVersion = Version(zb0004)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsIDOld, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsIDOld")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IDScope, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IDScope")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0005 int64
-			zb0005, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RetainedUntil")
-				return
-			}
-			z.RetainedUntil = Timestamp(zb0005)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Write) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

@@ -30,18 +30,31 @@ func newSample(example Value) Value {
 	return value
 }
 
-// describeFormat returns one line for each message, disk record, command, enumeration and persistent hash.
-func describeFormat() (lines []string) {
-	addLine := func(format string, arguments ...any) { lines = append(lines, fmt.Sprintf(format, arguments...)) }
+// restrictSample clears the fields of value that format lacks, and reports whether format has the rest.
+func restrictSample(value Value, format Format) bool {
+	sample.ClearLaterFields(reflect.ValueOf(value), int(format))
+	return GetRequiredFormat(value) <= format
+}
+
+// describeFormat returns one line for each message, disk record, command, enumeration and persistent hash of format.
+func describeFormat(format Format) (lines []string) {
+	addLine := func(template string, arguments ...any) { lines = append(lines, fmt.Sprintf(template, arguments...)) }
 	for _, example := range messageTypes {
-		addLine("message %T %x", example, EncodeMessage(Envelope{Class: ClassWrite, IsReply: true, RequestID: 7, Body: newSample(example)}))
+		if body := newSample(example); restrictSample(body, format) {
+			addLine("message %T %x", example, EncodeMessage(Envelope{Format: format, Class: ClassWrite, IsReply: true, RequestID: 7, Body: body}))
+		}
 	}
+	addLine("notice %x", EncodeFormatNotice(&FormatNotice{Formats{Active: 9, Oldest: 7, Newest: 8}, "v1"}))
 	addLine("waits %x", EncodeMessage(Envelope{IsReply: true, Waits: Waits{WaitBarrier: 0x102, WaitDisk: 3}, Body: new(Acknowledgement)}))
 	for _, example := range diskRecordTypes {
-		addLine("record %T %x", example, EncodeDiskRecord(newSample(example)))
+		if record := newSample(example); restrictSample(record, format) {
+			addLine("record %T %x", example, EncodeDiskRecord(record))
+		}
 	}
 	for _, command := range listSampleCommands() {
-		addLine("command %x", EncodeCommand(command))
+		if restrictSample(command, format) && command.GetRequiredFormat() <= format {
+			addLine("command %x", EncodeCommand(command))
+		}
 	}
 	addLine("statuses %d", []Status{
 		StatusApplied, StatusPreconditionFailed, StatusCancelled, StatusIDReused, StatusIDExpired, StatusOutdated,
@@ -74,11 +87,19 @@ func listSampleCommands() (commands []*Command) {
 	return commands
 }
 
-var shouldWriteGoldenFile = flag.Bool("write-golden", false, "rewrite the golden file of FormatVersion, which must be unreleased")
+var shouldWriteGoldenFile = flag.Bool("write-golden", false, "rewrite the golden file of ReleaseFormat, which must be unreleased")
 
-func TestEncodingMatchesGoldenFileOfFormatVersion(t *testing.T) {
-	path, lines := fmt.Sprintf("testdata/format_%d.txt", FormatVersion), describeFormat()
-	if *shouldWriteGoldenFile {
+// Without the additions of later formats, this program must encode exactly what the program of each format did.
+func TestEncodingMatchesGoldenFileOfEachRollingFormat(t *testing.T) {
+	for format := Format(FirstRollingFormat); format <= ReleaseFormat; format++ {
+		compareWithGoldenFile(t, format)
+	}
+}
+
+func compareWithGoldenFile(t *testing.T, format Format) {
+	t.Helper()
+	path, lines := fmt.Sprintf("testdata/format_%d.txt", format), describeFormat(format)
+	if *shouldWriteGoldenFile && format == ReleaseFormat {
 		if err := os.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"), 0o644); err != nil {
 			t.Fatal(err)
 		}
@@ -86,11 +107,11 @@ func TestEncodingMatchesGoldenFileOfFormatVersion(t *testing.T) {
 	golden, err := os.ReadFile(path)
 	expected := strings.Split(strings.TrimSpace(string(golden)), "\n")
 	if err != nil || len(expected) != len(lines) {
-		t.Fatalf("%s has %d lines and error %v, expected %d lines: a new type requires a new FormatVersion", path, len(expected), err, len(lines))
+		t.Fatalf("%s has %d lines and error %v, expected %d lines: a new type requires a new format and a gate (docs/formats.md)", path, len(expected), err, len(lines))
 	}
 	for index, line := range lines {
 		if line != expected[index] {
-			t.Errorf("the encoding changed, which requires a new FormatVersion:\nactual:   %s\nexpected: %s", line, expected[index])
+			t.Errorf("the encoding of format %d changed without a gate (docs/formats.md):\nactual:   %s\nexpected: %s", format, line, expected[index])
 		}
 	}
 }
@@ -98,7 +119,7 @@ func TestEncodingMatchesGoldenFileOfFormatVersion(t *testing.T) {
 // This fails when a field was added without "go generate".
 func TestEveryFieldSurvivesRoundTrip(t *testing.T) {
 	for _, example := range messageTypes {
-		sent := Envelope{Class: ClassBackground, IsReply: true, RequestID: 7, Waits: Waits{WaitPage: 300}, Body: newSample(example)}
+		sent := Envelope{Format: FormatVersion, Class: ClassBackground, IsReply: true, RequestID: 7, Waits: Waits{WaitPage: 300}, Body: newSample(example)}
 		if received, err := DecodeMessage(EncodeMessage(sent)); err != nil || !reflect.DeepEqual(received, sent) {
 			t.Errorf("%T decoded to %+v with error %v, expected %+v", example, received.Body, err, sent.Body)
 		}
@@ -129,7 +150,7 @@ func TestDiskRecordDetectsEveryFlippedBitAndTruncation(t *testing.T) {
 
 func TestOtherFormatVersionIsRefused(t *testing.T) {
 	payload := EncodeMessage(Envelope{Body: new(Result)})
-	payload[0]++
+	payload[0] = FormatVersion + 1
 	if _, err := DecodeMessage(payload); err == nil {
 		t.Error("DecodeMessage accepted a later format version")
 	}

@@ -1,9 +1,9 @@
 // Package wire defines every value that is sent to a peer or written to a disk, and its encoding.
 //
-// Values are MessagePack tuples, so a change to the fields of a type changes the format and requires a
-// new FormatVersion. A stored type only ever gains fields at its end: a value of an earlier format decodes with
-// those fields zero, so zero must mean what that format meant. Commands and snapshot headers are the exception: package
-// legacy has their earlier types. Run "go generate ./internal/protocol/wire" after any change.
+// Values are MessagePack tuples, so a change to the fields of a type changes the format, as docs/formats.md describes.
+// A type only ever gains fields at its end: a value of an earlier format decodes with those fields zero, so zero must
+// mean what that format meant. The commands and snapshot headers of formats 1 to 6 are the exception: package
+// legacy has their types. Run "go generate ./internal/protocol/wire" after any change.
 package wire
 
 import (
@@ -13,7 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-//go:generate go tool msgp -file . -o encoding_gen.go -io=false -tests=false
+//go:generate go run ./generator
 
 // Limits on what a client may store.
 const (

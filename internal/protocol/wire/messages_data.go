@@ -171,6 +171,10 @@ type StatusRequest struct {
 
 // ShardStatus describes a shard. Members reveals placement.
 type ShardStatus struct {
+	NextFormatStatus `msg:",flatten"`
+	// Format is that of the group.
+	Format Format
+
 	Shard   ShardID
 	Epoch   Epoch
 	Members []NodeID

@@ -5,15 +5,15 @@ import "slices"
 //msgp:vartuple Checkpoint
 //msgp:tuple DiagnosisRequest Diagnosis
 
-// StateDigest is a non-cryptographic hash of a shard's state. It covers the state's encoding, so its top byte
-// is the FormatVersion that computed it.
+// StateDigest is a non-cryptographic hash of a shard's state. It covers the state's encoding, which differed between the
+// formats up to FirstRollingFormat, so its top byte is that format. Later programs all compute the same digest for a state.
 type StateDigest uint64
 
 const stateDigestVersionShift = 56
 
-// NewStateDigest returns the digest for hash in the current format.
+// NewStateDigest returns the digest for hash.
 func NewStateDigest(hash uint64) StateDigest {
-	return FormatVersion<<stateDigestVersionShift | StateDigest(hash>>(64-stateDigestVersionShift))
+	return FirstRollingFormat<<stateDigestVersionShift | StateDigest(hash>>(64-stateDigestVersionShift))
 }
 
 // Contradicts reports whether d and other are different digests of the same format version.

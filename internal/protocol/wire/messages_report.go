@@ -33,4 +33,5 @@ type NodeReport struct {
 	AreFullDatagramsLost bool
 	// HasUnknownCommand means that the process has stopped in a group at a committed entry that it cannot decode.
 	HasUnknownCommand bool
+	Formats           Formats
 }

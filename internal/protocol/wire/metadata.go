@@ -5,8 +5,11 @@ package wire
 
 // ShardMetadata is the scalar part of a shard's state. Unless its comment says otherwise, a field never decreases.
 type ShardMetadata struct {
-	// Format is that of the last command. It is zero until the first command of format 7, also in a new state.
-	Format uint8
+	NextFormatMetadata `msg:",flatten"`
+
+	// Format selects the rules of the state machine. It is that of the group, except that in a group of format 7 it is
+	// zero until the first command of that format, also in a new state.
+	Format Format
 	// CatalogVersion refuses writes that were authorized by an older catalog. A revocation is complete
 	// once every data shard has committed its version.
 	CatalogVersion Version

@@ -42,9 +42,13 @@ func (s *Service) collectHealth(ctx context.Context, collectReports func(api.Ope
 func describeNodeHealth(node api.ReportedNode) adminapi.NodeHealth {
 	report := node.Report
 	health := adminapi.NodeHealth{ID: node.ID, Zone: node.Zone, IsDraining: node.IsDraining, IsReachable: report != nil}
+	if notice := node.FormatMismatch; notice != nil {
+		health.HasFormatMismatch, health.ProgramFormat, health.SoftwareVersion = true, notice.Formats.Newest, notice.SoftwareVersion
+	}
 	if report == nil {
 		return health
 	}
+	health.ProgramFormat = report.Formats.Newest
 	health.SoftwareVersion, health.CertificateExpiresAt = report.SoftwareVersion, convertTimestamp(report.CertificateExpiresAt)
 	health.IsCertificateExpired = report.CertificateExpiresAt != 0 && time.Now().After(health.CertificateExpiresAt)
 	health.IsDiskStalled, health.IsDiskFull = report.IsDiskStalled, report.IsDiskFull

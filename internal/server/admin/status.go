@@ -62,6 +62,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 		NodeCount:          len(node.Nodes),
 		InactiveNodeCount:  len(node.Nodes) - countActiveNodes(node.Nodes, nil),
 		ShardCount:         node.ShardCount,
+		ActiveFormat:       node.Formats.Active,
 		AbsentNodes:        node.AbsentNodes,
 		HolderVersion:      node.HolderVersion,
 		IsRelocationPaused: node.IsRelocationPaused,
@@ -75,6 +76,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 	s.diagnoseUnavailableShards(ctx, &status)
 	markRestoringShards(&status, catalog.Restore)
 	for index, shard := range status.Shards {
+		status.ActiveFormat = max(status.ActiveFormat, shard.Format)
 		if !shard.IsAvailable {
 			if index < len(node.Directory) && !shard.HasAnswered() {
 				status.Shards[index].Members = node.Directory[index].Members
@@ -106,6 +108,7 @@ func (s *Service) getShardStatus(ctx context.Context, shard wire.ShardID) admina
 		IsAvailable:            !status.IsRestoring,
 		IsRestoring:            status.IsRestoring,
 		Error:                  errorText,
+		Format:                 status.Format,
 		Epoch:                  status.Epoch,
 		Members:                status.Members,
 		ActiveMembers:          status.ActiveMembers,
@@ -137,7 +140,7 @@ func (s *Service) getShardStatus(ctx context.Context, shard wire.ShardID) admina
 func DescribeNodeStatus(status api.NodeStatus) adminapi.NodeStatus {
 	document := adminapi.NodeStatus{
 		ID: status.ID, ClusterID: hex.EncodeToString(status.ClusterID[:]), ShardCount: status.ShardCount,
-		FormatVersion: wire.FormatVersion, IsReady: status.IsReady, CatalogVersion: status.CatalogVersion,
+		FormatVersion: int(status.Formats.Active), ProgramFormat: status.Formats.Newest, IsReady: status.IsReady, CatalogVersion: status.CatalogVersion,
 		Nodes: DescribeNodes(status.Nodes), GroupCount: status.GroupCount, Counters: status.Counters,
 	}
 	for _, group := range status.Directory {

@@ -45,7 +45,7 @@ func ParseGenesis(path string, content []byte) (wire.Genesis, error) {
 		return wire.Genesis{}, err
 	}
 	fields := file.readMapping(file.root, "format_version", "cluster_id", "created_at", "shard_count", "epoch",
-		"relocation_period", "tokens", "nodes", "later_roster", "first_version")
+		"relocation_period", "tokens", "nodes", "later_roster", "first_version", "initial_format")
 	if version := fields.fields["format_version"]; version != nil && version.Value != strconv.Itoa(clusterFileVersion) {
 		// The other errors would only be differences between the formats.
 		return wire.Genesis{}, fmt.Errorf("%s:%d: format_version is %q, but this program reads only version %d: upgrade shiftkv",
@@ -66,6 +66,7 @@ func ParseGenesis(path string, content []byte) (wire.Genesis, error) {
 		genesis.Nodes = append(genesis.Nodes, entry.ToNode(wire.NodeID(index)))
 	}
 	genesis.FirstVersion = wire.Version(readOptional(fields, "first_version", parseVersion, 0))
+	genesis.Settings.Format = wire.Format(readOptional(fields, "initial_format", newIntegerParser(wire.FirstRollingFormat+1, wire.FormatNoticeTag-1), 0))
 	genesis.LaterNodes, genesis.LaterVersion = readLaterRoster(file, fields.fields["later_roster"])
 	return genesis, file.getError()
 }
@@ -103,6 +104,7 @@ type encodedGenesis struct {
 	ClusterID        string         `yaml:"cluster_id"`
 	CreatedAt        string         `yaml:"created_at"`
 	FirstVersion     uint64         `yaml:"first_version,omitempty"`
+	InitialFormat    wire.Format    `yaml:"initial_format,omitempty"`
 	ShardCount       int            `yaml:"shard_count"`
 	Epoch            string         `yaml:"epoch"`
 	RelocationPeriod string         `yaml:"relocation_period"`
@@ -131,14 +133,15 @@ func FormatGenesis(genesis wire.Genesis) ([]byte, error) {
 // formatConstantPart returns the start of a cluster file, which is all but its later roster.
 func formatConstantPart(genesis wire.Genesis) ([]byte, error) {
 	settings := genesis.Settings
-	if settings != (wire.Settings{EpochDuration: settings.EpochDuration, RelocationPeriod: settings.RelocationPeriod}) {
-		return nil, errors.New("a cluster file has no settings other than the epoch and the relocation period")
+	if settings != (wire.Settings{EpochDuration: settings.EpochDuration, RelocationPeriod: settings.RelocationPeriod, Format: settings.Format}) {
+		return nil, errors.New("a cluster file has no settings other than the epoch, the relocation period and the format")
 	}
 	encoded := encodedGenesis{
 		FormatVersion:    clusterFileVersion,
 		ClusterID:        hex.EncodeToString(genesis.ClusterID[:]),
 		CreatedAt:        formatTimestamp(genesis.CreatedAt),
 		FirstVersion:     uint64(genesis.FirstVersion),
+		InitialFormat:    settings.Format,
 		ShardCount:       genesis.ShardCount,
 		Epoch:            settings.EpochDuration.String(),
 		RelocationPeriod: settings.RelocationPeriod.String(),

@@ -82,6 +82,7 @@ var adminTokenRoutes = []tokenRoute{
 	{method: "POST", target: "/v1/shards/acknowledge-divergence", body: "{}"},
 	{method: "POST", target: "/v1/shards/scan-survivors", body: `{"scan_id": "1", "shard": 1}`, source: api.SourceAnyShard},
 	{method: "POST", target: "/v1/maintenance", body: "{}"},
+	{method: "POST", target: "/v1/upgrade/finalize", body: "{}"},
 	{method: "POST", target: "/v1/shards/restore/start", body: "{}"},
 	{method: "POST", target: "/v1/shards/restore/finish", body: "{}"},
 }

@@ -39,6 +39,7 @@ func NewGenesis(roster []config.RosterEntry, options GenesisOptions) (genesis wi
 		ShardCount: cmp.Or(options.ShardCount, placement.GetShardCount(len(roster))),
 		Tokens:     []wire.Token{{Hash: auth.HashSecret(token), Roles: wire.AllRoles, Holder: firstTokenHolder, CreatedAt: now}},
 		Settings: wire.Settings{
+			Format:           wire.GetInitialFormat(),
 			EpochDuration:    cmp.Or(options.EpochDuration, config.DefaultEpochDuration),
 			RelocationPeriod: cmp.Or(options.RelocationPeriod, config.DefaultRelocationPeriod),
 		},

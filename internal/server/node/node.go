@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/release"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
@@ -190,7 +191,9 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 	// core.New scans the store, and can block forever if Pebble fails in the background meanwhile.
 	go n.loop.Run(func() {
 		var err error
-		n.core, err = core.New(environment, core.Config{NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: n.resources.cacheSize, MemoryLimit: n.resources.memoryLimit})
+		n.core, err = core.New(environment, core.Config{
+			NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: n.resources.cacheSize, MemoryLimit: n.resources.memoryLimit, SoftwareVersion: release.GetVersion(),
+		})
 		if n.served.Node = n.core; err == nil {
 			n.startsAlone = len(n.core.GetNodeStatus().Nodes) == 1
 			n.core.AddReporter(n.served.reportReadiness)
@@ -205,7 +208,11 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 		if err == nil {
 			return nil
 		}
-		return cmp.Or[error](n.store.GetFailure(), &storage.Error{Kind: storage.KindDamaged, Directory: configuration.DataDirectory, Cause: err})
+		kind := storage.KindDamaged
+		if _, isTooNew := errors.AsType[*wire.FormatError](err); isTooNew {
+			kind = storage.KindRefused
+		}
+		return cmp.Or[error](n.store.GetFailure(), &storage.Error{Kind: kind, Directory: configuration.DataDirectory, Cause: err})
 	case <-n.store.Failed():
 		return n.store.GetFailure()
 	}

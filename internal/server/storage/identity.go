@@ -19,9 +19,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// FormatVersion is the version of the data directory: its files, its keys and the encoding of its values.
-// It follows that of the values, so that an old program refuses a newer directory and does not call it damaged.
-const FormatVersion = wire.FormatVersion
+// FormatVersion is the version of the data directory's files. Up to wire.FirstRollingFormat, it was also that of the values.
+// A new program must not raise it before its format is active, because the previous program then refuses the directory.
+const FormatVersion = wire.FirstRollingFormat
 
 // The identity file is outside the database, so that Pebble never modifies a directory that is then refused.
 // In every format version it is one line of JSON with a format_version, and one line with the CRC-32 of that.
@@ -99,7 +99,7 @@ func decodeIdentity(content []byte) (identity, error) {
 		return identity{}, &Error{Kind: KindRefused, Cause: fmt.Errorf(
 			"its format version is %d, but this program reads only versions 1 to %d: upgrade shiftkv", decoded.FormatVersion, FormatVersion)}
 	}
-	if err != nil || !wire.IsReadableFormat(decoded.FormatVersion) {
+	if err != nil || decoded.FormatVersion < 1 {
 		return identity{}, fmt.Errorf("the %s file is malformed", identityFileName)
 	}
 	return decoded, nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -26,6 +27,26 @@ func getFieldPath(path string, parent reflect.Value, index int) string {
 
 // Fill sets every field of the value that target points to, by a hash of the field's path. An interface gets body.
 func Fill(target, body any) { fillValue(reflect.ValueOf(target).Elem(), "", body) }
+
+// ClearLaterFields zeroes the fields in value whose tag has a later format than format.
+func ClearLaterFields(value reflect.Value, format int) {
+	switch value.Kind() {
+	case reflect.Pointer, reflect.Interface:
+		ClearLaterFields(value.Elem(), format)
+	case reflect.Slice, reflect.Array:
+		for index := range value.Len() {
+			ClearLaterFields(value.Index(index), format)
+		}
+	case reflect.Struct:
+		for field, fieldValue := range value.Fields() {
+			if firstFormat, _ := strconv.Atoi(field.Tag.Get("format")); firstFormat > format {
+				fieldValue.SetZero()
+			}
+			ClearLaterFields(fieldValue, format)
+		}
+	default:
+	}
+}
 
 func fillValue(value reflect.Value, path string, body any) {
 	hash := xxhash.Sum64String(path) | 1

@@ -43,6 +43,7 @@ func (handler *Handler) addOperationRoutes() {
 	addAction(handler, adminapi.ReserveStops, service.ReserveStops)
 	addAction(handler, adminapi.RemoveNodes, service.RemoveNodes)
 	addAction(handler, adminapi.ReplaceNodeKeys, service.ReplaceNodeKeys)
+	addAction(handler, adminapi.FinalizeUpgrade, service.FinalizeUpgrade)
 	addAction(handler, adminapi.RequestMaintenance, service.RequestMaintenance)
 	addRecoveryAction(handler, adminapi.RecoverWithoutNodes, service.RecoverWithoutNodes)
 	addAction(handler, adminapi.AcknowledgeDivergence, service.AcknowledgeDivergence)

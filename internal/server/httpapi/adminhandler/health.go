@@ -29,9 +29,17 @@ func (handler *Handler) confirmReader(token wire.Token) (isConfirmedByShard bool
 	defer cancel()
 	isConfirmedByShard, err := handler.service.ConfirmToken(ctx, token, api.SourcePeerSample)
 	if errors.Is(err, api.ErrUnavailable) {
-		err = handler.accessProof.verify(token.Hash, adminapi.ErrNodeIsolated)
+		err = handler.explainIsolation(handler.accessProof.verify(token.Hash, adminapi.ErrNodeIsolated))
 	}
 	return isConfirmedByShard, err
+}
+
+// explainIsolation adds a format mismatch to adminapi.ErrNodeIsolated, whose own text suggests a fault of the network.
+func (handler *Handler) explainIsolation(err error) error {
+	if status, _ := handler.node.GetCachedStatus(); errors.Is(err, adminapi.ErrNodeIsolated) && status.FormatMismatch != "" {
+		return adminapi.ErrNodeIsolated.WithDetail("%s; %s", status.FormatMismatch, nodeaccess.ToProblem(err).Detail)
+	}
+	return err
 }
 
 // requireReader withholds the response of serve unless confirmReader succeeds meanwhile.

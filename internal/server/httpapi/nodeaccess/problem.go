@@ -5,6 +5,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/listener"
 )
 
@@ -42,6 +43,9 @@ func GetProblem(err error) *publicapi.Problem {
 	case errors.Is(err, api.ErrNoClusterTime):
 		return publicapi.ErrUnavailable.WithDetail("no majority of the nodes reported the same time: check their clocks and connections")
 	default:
+		if mismatch, isMismatch := errors.AsType[*wire.FormatError](err); isMismatch {
+			return publicapi.ErrUnavailable.WithDetail("%v", mismatch)
+		}
 		return publicapi.ErrUnavailable
 	}
 }

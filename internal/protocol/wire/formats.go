@@ -1,0 +1,92 @@
+package wire
+
+import "fmt"
+
+//msgp:ignore FormatError
+//msgp:vartuple Formats FormatNotice
+
+// Format is a version of everything that nodes store and exchange. In a stored field, zero means FirstRollingFormat or earlier.
+type Format uint8
+
+// The formats. Each has a constant here that says what it changes, and every gate in the code compares with that
+// constant. docs/formats.md says how to add one.
+const (
+	// FirstRollingFormat is the first from which a running cluster can be upgraded. It added command kinds, named
+	// imports and packed pages. Package legacy replays the formats before it.
+	FirstRollingFormat = 7
+
+	// ReleaseFormat is the newest format of a build without the tag nextformat. That tag adds one, in nextformat.go.
+	ReleaseFormat = FirstRollingFormat
+)
+
+// IsReadableFormat reports whether this program reads data that was stored in the given format version.
+func IsReadableFormat(version int) bool { return version >= 1 && version <= FormatVersion }
+
+// GetInitialFormat returns Settings.Format for a cluster that this program creates.
+func GetInitialFormat() Format {
+	if FormatVersion == FirstRollingFormat {
+		return 0
+	}
+	return FormatVersion
+}
+
+// Resolve returns the format that a stored field means.
+func (f Format) Resolve() Format { return max(f, FirstRollingFormat) }
+
+// Formats describes one process.
+type Formats struct {
+	// Active is the newest format that the process knows to be finalized in its cluster. It never decreases.
+	Active Format
+	// Oldest and Newest bound the active formats in which its program works.
+	Oldest Format
+	Newest Format
+}
+
+// NewFormats describes a program that runs newest and the format before it, and that knows of no finalization.
+func NewFormats(newest Format) Formats {
+	return Formats{Active: FirstRollingFormat, Oldest: (newest - 1).Resolve(), Newest: newest}
+}
+
+// Supports reports whether the program works in a cluster whose active format is format.
+func (f Formats) Supports(format Format) bool { return f.Oldest <= format && format <= f.Newest }
+
+// CheckActive returns a *FormatError unless the program supports f.Active.
+func (f Formats) CheckActive() error {
+	if f.Supports(f.Active) {
+		return nil
+	}
+	return &FormatError{f}
+}
+
+// FormatError says that a node's program does not support the active format of its cluster.
+type FormatError struct{ Formats }
+
+func (err *FormatError) Error() string {
+	if err.Active < err.Oldest {
+		return fmt.Sprintf("this node needs format %d, because it knows of no later finalization, but its program runs formats %d to %d: "+
+			"install a release that runs formats %[1]d and %[4]d, and finalize that upgrade first", err.Active, err.Oldest, err.Newest, err.Active+1)
+	}
+	return fmt.Sprintf("this node needs format %d, which its cluster has finalized, but its program runs only up to format %d: "+
+		"install a release that runs format %[1]d, and keep the data directory", err.Active, err.Newest)
+}
+
+// FormatNotice answers a message of another format than the active one. Programs of all formats exchange it, so its
+// encoding may gain fields, but never changes otherwise. It is also the disk record of a node's active format.
+type FormatNotice struct {
+	Formats         Formats
+	SoftwareVersion string
+}
+
+// FormatNoticeTag starts a FormatNotice, where a message has its format.
+const FormatNoticeTag = 0xff
+
+// EncodeFormatNotice returns the payload that carries notice.
+func EncodeFormatNotice(notice *FormatNotice) []byte {
+	return AppendValue([]byte{FormatNoticeTag}, notice)
+}
+
+// DecodeFormatNotice reverses EncodeFormatNotice.
+func DecodeFormatNotice(payload []byte) (notice FormatNotice, isNotice bool) {
+	isNotice = len(payload) > 0 && payload[0] == FormatNoticeTag && DecodeValue(payload[1:], &notice) == nil
+	return notice, isNotice && notice.Formats.Oldest >= FirstRollingFormat && notice.Formats.Newest >= notice.Formats.Oldest
+}
