@@ -40,6 +40,8 @@ type Config struct {
 	SiteIndexes []int
 	// PerformsNodeSteps makes nodes replace their keys and join when their entries say so. Otherwise a script commits that.
 	PerformsNodeSteps bool
+	// Programs, unless nil, has the newest format of each node's first program. The default is wire.FormatVersion.
+	Programs []wire.Format
 	// GetInitialRecords, unless nil, returns what the disks hold before the first start.
 	GetInitialRecords func(*wire.Genesis) map[wire.NodeID][]env.Mutation
 	// Trace, unless nil, receives the logs of the nodes, the faults and the client operations.
@@ -67,6 +69,8 @@ type Cluster struct {
 	// pastCounters sums the counters of the processes that have ended.
 	pastCounters Counters
 	startCount   int
+	// handleRefusedProgram, unless nil, may replace the program of a node whose disk needs a newer one.
+	handleRefusedProgram func(wire.NodeID) (isReplaced bool)
 }
 
 type node struct {
@@ -89,6 +93,8 @@ type node struct {
 	// clusterFile, unless zero, replaces the later roster of Cluster.Genesis.
 	clusterFile clusterFile
 	diskHistory diskHistory
+	// programFormat is zero for the program of this build.
+	programFormat wire.Format
 }
 
 // NewCluster creates a cluster and starts all of its nodes, without advancing the time.
@@ -114,6 +120,9 @@ func NewCluster(config Config) *Cluster {
 	}
 	for _, entry := range cluster.Genesis.Nodes {
 		cluster.addNode(entry).machine.Disk.ApplyDurably(records[entry.ID])
+	}
+	for id, format := range config.Programs {
+		cluster.nodes[id].programFormat = format
 	}
 	for _, id := range cluster.ListNodes() {
 		cluster.Restart(id)
@@ -156,6 +165,9 @@ func createGenesis(config Config, createdAt wire.Timestamp) wire.Genesis {
 
 func describeMessage(payload []byte) string {
 	const maxLength = 400
+	if notice, isNotice := wire.DecodeFormatNotice(payload); isNotice {
+		return fmt.Sprintf("%T %+v", notice, notice)
+	}
 	envelope, err := wire.DecodeMessage(payload)
 	if err != nil {
 		return err.Error()
@@ -202,6 +214,9 @@ func (c *Cluster) Restart(ids ...wire.NodeID) {
 	for _, id := range ids {
 		c.Crash(id)
 		err := c.Start(id)
+		if _, needsProgram := errors.AsType[*wire.FormatError](err); needsProgram && c.handleRefusedProgram != nil && c.handleRefusedProgram(id) {
+			err = c.Start(id)
+		}
 		if err != nil && c.nodes[id].mayBeUnreadable {
 			c.WipeDisk(id)
 			err = c.Start(id)
@@ -233,7 +248,7 @@ func (c *Cluster) Start(id wire.NodeID) error {
 		genesis.LaterNodes, genesis.LaterVersion = file.nodes, file.version
 	}
 	return started.machine.Start(func(environment env.Env) (simenv.Handler, error) {
-		environment.Disk = observedDisk{environment.Disk, c, id}
+		environment.Disk = observedDisk{c.checkDiskFormats(id, environment.Disk), c, id}
 		protocol, err := core.New(environment, core.Config{
 			NodeID:      id,
 			Genesis:     genesis,
@@ -242,6 +257,8 @@ func (c *Cluster) Start(id wire.NodeID) error {
 			Tuning:      c.Config.Tuning,
 			Observer:    observer,
 			Origin:      c.origin,
+
+			ProgramFormat: c.getProgram(id),
 		})
 		if err != nil {
 			return nil, err

@@ -81,6 +81,8 @@ type faultInjector struct {
 	images [][]DiskImage
 	// holdingSenders lists the nodes whose messages are being held.
 	holdingSenders []wire.NodeID
+	// upgrader is nil unless a seed runs two programs.
+	upgrader *upgrader
 }
 
 func startFaultInjector(cluster *Cluster, config faultConfig) *faultInjector {
@@ -135,6 +137,7 @@ func (f *faultInjector) stop() {
 	latency := f.config.Network.Latency
 	cluster.Network.Conditions = simenv.NetworkConditions{Latency: simenv.Latency{Min: latency.Min, Max: latency.Max}}
 	cluster.Resume(cluster.ListNodes()...)
+	f.upgrader.completeUpgrade()
 	for _, target := range cluster.nodes {
 		disk := target.machine.Disk
 		disk.IsOverloaded, disk.ShouldFailSync = false, false

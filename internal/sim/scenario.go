@@ -15,6 +15,8 @@ const (
 	workloadStream
 	faultStream
 	operatorStream
+	programStream
+	upgradeStream
 	zoneStream
 )
 
@@ -67,6 +69,7 @@ func drawScenario(seed uint64) scenario {
 		tuning.LargeGroupSize, tuning.FreshValueSize, tuning.FreshBudget = 1, 400, drawElement(random, 1, 500, 2000)
 		drawn.Workload.ValueSizes = append(drawn.Workload.ValueSizes, tuning.FreshValueSize, tuning.FreshValueSize+1)
 	}
+	drawn.Config.Programs = drawPrograms(drawn.Config)
 	return drawn
 }
 

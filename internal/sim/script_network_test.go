@@ -23,7 +23,7 @@ type rule struct {
 }
 
 func (f *fixture) applyRules(sent simenv.Message) simenv.Verdict {
-	if len(f.rules) == 0 {
+	if _, isNotice := wire.DecodeFormatNotice(sent.Payload); len(f.rules) == 0 || isNotice {
 		return simenv.Deliver
 	}
 	envelope, err := wire.DecodeMessage(sent.Payload)

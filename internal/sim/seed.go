@@ -76,7 +76,8 @@ func RunSeed(seed uint64, options Options) (Report, error) {
 		workload: startWorkload(cluster, drawn.Workload),
 		faults:   startFaultInjector(cluster, drawn.Faults),
 	}
-	phases := []func(){run.runFaultPhase, run.requireProgress, run.readAllKeys, run.waitForCalls}
+	run.faults.upgrader = startUpgrader(run.faults, drawn.FaultDuration)
+	phases := []func(){run.runFaultPhase, run.requireProgress, run.requireAdoption, run.readAllKeys, run.waitForCalls}
 	if seed >= firstOperatorSeed {
 		phases[0] = run.runOperatorPhase
 	} else if seed >= firstPastBoundSeed {
@@ -96,10 +97,17 @@ func RunSeed(seed uint64, options Options) (Report, error) {
 		TraceHash:      cluster.GetTraceHash(),
 	}
 	if err := cluster.Check(); err != nil {
-		return report, fmt.Errorf("seed %d: %w\nnodes %d, shards %d, tuning %+v\nreplay: go test ./internal/sim -run TestSeeds -seed %d -trace-run",
-			seed, err, config.NodeCount, config.ShardCount, config.Tuning, seed)
+		return report, fmt.Errorf("seed %d: %w\nnodes %d, shards %d, tuning %+v\nreplay: go test ./internal/sim%s -run TestSeeds -seed %d -trace-run",
+			seed, err, config.NodeCount, config.ShardCount, config.Tuning, getBuildFlags(), seed)
 	}
 	return report, nil
+}
+
+func getBuildFlags() string {
+	if wire.FormatVersion > wire.ReleaseFormat {
+		return " -tags nextformat"
+	}
+	return ""
 }
 
 type seedRun struct {
