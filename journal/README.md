@@ -465,3 +465,5 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Restarts on slow disks stop the rotation | open | [restarts-on-slow-disks-stop-rotation](bug-restarts-on-slow-disks-stop-rotation.md) |
 | A resolution at a token's quota fails other tokens' old writes | open | [resolution-fails-other-tokens-writes](bug-resolution-fails-other-tokens-writes.md) |
 | A dropped administrative request waits for its timeout | open | [dropped-admin-request-waits](bug-dropped-admin-request-waits.md) |
+| `status` named no cause for a shard without a lease | fixed | [missing-lease-has-no-diagnosis](bug-missing-lease-has-no-diagnosis.md) |
+| A Raft message of a negative type made a node panic | fixed | [negative-raft-type](bug-negative-raft-type.md) |

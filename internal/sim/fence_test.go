@@ -179,3 +179,17 @@ func TestReadsOutlastTheLeaseWithHalfOfTheRosterOrTheSystemShard(t *testing.T) {
 		}
 	}
 }
+
+func TestDiagnosisReportsThatNoMemberHasALease(t *testing.T) {
+	s, _ := startDisjointGroups(t, 1)
+	members := s.getMembers()
+	s.separateNodes(members)
+	for _, isLeaseExpected := range []bool{true, false} {
+		_, readError := s.read(members[0], "key")
+		diagnosis, err := s.DiagnoseShard(members[0], api.DiagnosisRequest{Shard: dataShard})
+		s.require(err == nil && diagnosis.HasState, "DiagnoseShard returned %+v and %v", diagnosis, err)
+		s.require(diagnosis.HasLease == isLeaseExpected && (readError == nil) == isLeaseExpected,
+			"HasLease is %t and a read returned %v, but isLeaseExpected is %t", diagnosis.HasLease, readError, isLeaseExpected)
+		s.RunFor(time.Minute)
+	}
+}

@@ -97,7 +97,8 @@ func (r *seedRun) requireConvergenceOrRefusal() {
 		switch {
 		case err != nil:
 			r.faults.counts[refusingShardCount]++
-			if diagnosis, _ := r.DiagnoseShard(r.workload.drawNode(), api.DiagnosisRequest{Shard: shard}); diagnosis.HasState && diagnosis.DivergedEpoch == 0 && len(diagnosis.AwaitedNodes) == 0 {
+			diagnosis, _ := r.DiagnoseShard(r.workload.drawNode(), api.DiagnosisRequest{Shard: shard})
+			if diagnosis.HasState && diagnosis.HasLease && diagnosis.DivergedEpoch == 0 && len(diagnosis.AwaitedNodes) == 0 {
 				r.Fail(fmt.Errorf("shard %d is unavailable, and its diagnosis has no cause", shard))
 			}
 			continue

@@ -29,6 +29,7 @@ func (s *Store) handleDiagnosis(caller rpc.Caller, request *wire.DiagnosisReques
 	diagnosis := &wire.Diagnosis{
 		AwaitedNodes: recovery.awaitedNodes, SilentNodes: excludeNodes(recovery.awaitedNodes, recovery.blankNodes...),
 		DivergedEpoch: s.divergences.pendingEpochs[g.address.Shard], HasState: g.machine.hasState(), Newest: g.log.last.GetNewer(g.machine.getApplied()),
+		HasLease: g.address.Shard == wire.SystemShard || s.Hooks.IsLeaseHeld(),
 	}
 	if g.commandError != nil {
 		diagnosis.CommandError = g.commandError.Error()
@@ -60,7 +61,7 @@ func (s *Store) DiagnoseShard(shard wire.ShardID, waivedNodes []wire.NodeID, tok
 						merged.NewestNodes = append(excludeNodes(merged.NewestNodes, node), node)
 					}
 					merged.DivergedEpoch = max(merged.DivergedEpoch, reply.DivergedEpoch)
-					merged.HasState = merged.HasState || reply.HasState
+					merged.HasState, merged.HasLease = merged.HasState || reply.HasState, merged.HasLease || reply.HasLease
 					merged.CommandError = cmp.Or(merged.CommandError, reply.CommandError)
 				}
 				if missingNodes = excludeNodes(missingNodes, node); len(missingNodes) == 0 {

@@ -133,6 +133,7 @@ func (s *scriptedGroup) startProcess(id wire.NodeID, environment env.Env) (simen
 	member.store.IsLayoutFrozen = true
 	member.store.Hooks.OnLeaderProgress = func(*index.State) {}
 	member.store.Hooks.HoldsLease = func(wire.Version) bool { return true }
+	member.store.Hooks.IsLeaseHeld = func() bool { return true }
 	return endpoint.HandleMessage, member.store.Start(&s.genesis)
 }
 

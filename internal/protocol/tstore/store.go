@@ -60,6 +60,8 @@ type Hooks struct {
 	OnUnstored func(*index.State, []wire.Record)
 	// HoldsLease reports whether this node may answer for a data shard (see package lease).
 	HoldsLease func(rosterVersion wire.Version) bool
+	// IsLeaseHeld reports whether this node has any lease. Unlike HoldsLease, it starts no renewal.
+	IsLeaseHeld func() bool
 }
 
 // Store is one node's part of the t-store: its memberships, and its non-voting replicas of other groups' states.

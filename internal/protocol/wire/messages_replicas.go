@@ -50,6 +50,8 @@ type Diagnosis struct {
 	DivergedEpoch Epoch
 	// HasState reports that a responder holds a state of the group.
 	HasState bool
+	// HasLease reports that a responder holds a lease, or that the group needs none.
+	HasLease bool
 	// CommandError, unless empty, says why a responder has stopped at a committed entry.
 	CommandError string
 	// Applied answers DiagnosisRequest.Applied with the responder's last checkpoint, or zero.

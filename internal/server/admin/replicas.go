@@ -35,6 +35,8 @@ func (s *Service) diagnoseUnavailableShards(ctx context.Context, status *adminap
 				document.Error = "a member has stopped, because its program cannot decode a committed command: " + diagnosis.CommandError
 			} else if !diagnosis.HasState && ctx.Err() == nil {
 				document.Error = "no member that answers has the state of the shard"
+			} else if diagnosis.HasState && !diagnosis.HasLease {
+				document.Error = "no member that answers has a lease, which needs the system shard or enough running nodes"
 			}
 		}
 	})

@@ -53,8 +53,9 @@ type Backend struct {
 	ConfirmationErrors map[api.TokenSource]error
 	// Every shard waits for AwaitedNodes, and UnreachableNodes give no report.
 	AwaitedNodes, UnreachableNodes []wire.NodeID
-	// CommandError is that of every diagnosis.
+	// CommandError and HasState are those of every diagnosis.
 	CommandError string
+	HasState     bool
 	// NewDiskNodes report a new disk. Those among AwaitedNodes are members, and so report IsRefilling.
 	NewDiskNodes []wire.NodeID
 	// AuditEntries is the replicated audit log. UpdateError, unless nil, fails every update of the catalog.
