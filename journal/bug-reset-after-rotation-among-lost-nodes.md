@@ -58,3 +58,7 @@ Each fix had inferred from descriptors where a state must be. Two rules now ask 
 
 **Tests.** `TestResetKeepsTheNewestStateInRandomSchedules` lets a group rotate in a partition, loses most or all of it, and crashes nodes during the repeated reset.
 Of 120 seeds, 9 lose a write without rule 2, and 3 if only the known members must answer. `TestResetKeepsTheStateOfAGroupBeforeARotationAmongLostNodes` has the first schedule.
+In 4 of 2,000 seeds the reset was refused, because the known group kept a majority whose recovery awaited the removed nodes. The test now runs `node recover-without` there, as the runbook says.
+
+On 40 real nodes, a group rotated in a partition, and only one new member survived, which was down. c3d337a reported success, and had lost the writes of 40 of 60 keys.
+The redesign named that node, and lost none in three runs that each killed the command and some nodes five times.

@@ -76,6 +76,7 @@ func (s *resetSchedule) loseGroup(others []wire.NodeID) (lost []wire.NodeID, min
 }
 
 // resetShard starts only the nodes that a refusal names, and all of them if the shard does not count as lost.
+// An earlier group may then have a majority, whose recovery needs "node recover-without" before it finds its seal.
 func (s *resetSchedule) resetShard(remaining []wire.NodeID) wire.Generation {
 	for attempt := 0; ; attempt++ {
 		generation, err := s.reset(dataShard)
@@ -87,6 +88,9 @@ func (s *resetSchedule) resetShard(remaining []wire.NodeID) wire.Generation {
 			s.restartStoppedNodes(s.drawNodes(silent.Nodes, 1))
 		} else {
 			s.restartStoppedNodes(remaining)
+			waiver := api.DiagnosisRequest{Shard: dataShard, WaivedNodes: excludeNodes(s.ListNodes(), remaining...), TokenHash: s.Genesis.Tokens[0].Hash}
+			_, err = s.DiagnoseShard(s.via, waiver)
+			s.require(err == nil, "DiagnoseShard: %v", err)
 		}
 		s.runForRandomDuration(10 * time.Second)
 	}

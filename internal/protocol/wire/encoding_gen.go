@@ -2551,8 +2551,8 @@ func (z *Descriptor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Diagnosis) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedNodes)))
 	for za0001 := range z.AwaitedNodes {
 		o = msgp.AppendUint16(o, uint16(z.AwaitedNodes[za0001]))
@@ -2571,6 +2571,7 @@ func (z *Diagnosis) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
 	o = msgp.AppendBool(o, z.HasState)
+	o = msgp.AppendBool(o, z.HasLease)
 	o = msgp.AppendString(o, z.CommandError)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
@@ -2588,8 +2589,8 @@ func (z *Diagnosis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -2703,6 +2704,11 @@ func (z *Diagnosis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HasState")
 		return
 	}
+	z.HasLease, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasLease")
+		return
+	}
 	z.CommandError, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "CommandError")
@@ -2719,7 +2725,7 @@ func (z *Diagnosis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Diagnosis) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.AwaitedNodes) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.SilentNodes) * (msgp.Uint16Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.NewestNodes) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CommandError) + z.Applied.Msgsize()
+	s = 1 + msgp.ArrayHeaderSize + (len(z.AwaitedNodes) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.SilentNodes) * (msgp.Uint16Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.NewestNodes) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.CommandError) + z.Applied.Msgsize()
 	return
 }
 
