@@ -56,3 +56,26 @@ One 32-core machine holds 256 nodes at the brief's rates, and its disk holds 4 m
 2. With full shards (1.56 million keys each) and 20 nodes on each machine, which shard is late at the start, do intact disks still refill, do the
    generators stay on schedule, and what saturates first under the flood? A quarter of the cluster answers that: 1,024 nodes and 50 million keys, with half of the attack's length.
 3. Only if the quarter is valid: does `full-scale.yaml` pass?
+
+### The quarter, at `6a75525`
+
+1,024 nodes and 50 million keys on 49 six-core virtual machines, with 10 generators and 5 flood senders of the same size, and an MTU of 1,500.
+I started 74 machines, measured each for 15 s, and gave back the 10 with the most steal. Both runs together used 166 core-hours.
+
+| | Block for 150 s, seed 501 | Flood for 120 s, seed 502 |
+|---|---|---|
+| Valid | Yes: steal 5.8%, generator lag 33 ms | **No:** steal 5.4%, lag 362 ms at one generator, 3 to 9 ms at the others |
+| Missed reads; safety violations | 0 of 9.0 million; 0 | 0 of 7.9 million; 0 |
+| Median; warm p99.9 of the worst 5 s; slowest read | 27; 1,049; 1,597 ms | 26; 967; 1,720 ms |
+| Missed writes; median write | 0; 147 ms | 0; 147 ms |
+| A3; A5; A6; A8 | 2.10; 0.99; 182 KB/s; none | 2.23; 1.00; 189 KB/s; 1.20 |
+| A read | 3.7 peer read requests, 27 packets, 7.2 KB, 1,808 µs | 3.9, 26, 6.7 KB, 1,821 µs |
+| Peak memory; all nodes ready | 198 MiB; 13 s | 210 MiB; 12 s |
+| Median node machine: busy; its tunnel's core | 48%; 45% | 53%; 55% |
+
+- No intact disk refilled in 321 restarts of the first run, and no generator collapsed.
+- The first run's verdict was `failed`, for two faults of mine: an edit of the scenario had removed its flood, and the signal that ends a CPU profile killed a node that was just restarting.
+- The flood reached its rate: nodes without packet loss received 910 to 950 requests a second. The report's mean of 520 hid that, because the other half lose 40 to 90% of their packets. It now gives the upper quartile too.
+- The slowest reads were at the onset of the attack, and waited for three or four silent members or relays in series, about 220 ms each.
+- **Wrong guess: that a measurement finds the good machines.** The best of 74, at 0.6% steal, had 28% a minute later. At any moment some machine had 40 to 70%.
+  One stall of about a second in 4,900 generator-seconds made a run invalid, and the full size has 28,000.

@@ -28,9 +28,11 @@ func (e *evaluation) listFloodSeconds() []floodSecond {
 	return seconds
 }
 
-// getFloodedRequestRate returns the mean client requests per second that a node received while it was flooded.
-func (e *evaluation) getFloodedRequestRate() float64 {
-	requestCount, coverage := 0.0, 0.0
+// getFloodedRequestRates returns the mean and the upper quartile of the client requests per second that a node received
+// during a flood. Nodes that lose packets lower the mean, so the quartile shows whether the senders reached their rate.
+func (e *evaluation) getFloodedRequestRates() (mean, upperQuartile float64) {
+	var rates []float64
+	totalCount, totalCoverage := 0.0, 0.0
 	for _, fault := range e.input.Faults {
 		if fault.Kind != FaultFlood {
 			continue
@@ -40,13 +42,19 @@ func (e *evaluation) getFloodedRequestRate() float64 {
 			if !slices.Contains(fault.Nodes, node.id) {
 				continue
 			}
+			requestCount, coverage := 0.0, 0.0
 			for second := seconds.first; second < seconds.end; second++ {
 				requestCount += node.seconds[second].values[metricClientRequests]
 				coverage += node.seconds[second].coverage
 			}
+			rates, totalCount, totalCoverage = append(rates, divide(requestCount, coverage)), totalCount+requestCount, totalCoverage+coverage
 		}
 	}
-	return divide(requestCount, coverage)
+	if len(rates) == 0 {
+		return 0, 0
+	}
+	slices.Sort(rates)
+	return divide(totalCount, totalCoverage), rates[len(rates)*3/4]
 }
 
 func (e *evaluation) evaluateFloodSpread() Gate {
@@ -74,6 +82,7 @@ func (e *evaluation) evaluateFloodSpread() Gate {
 		return gate.setInconclusive("no sampled baseline, or no window of 10 s")
 	}
 	gate.IsGoalMet = new(worstRatio <= goalFloodSpread)
+	meanRate, upperQuartileRate := e.getFloodedRequestRates()
 	return gate.setVerdict(worstRatio <= maxFloodSpread, worstRatio,
-		"%.2f (from %d s); a flooded node received %.0f client requests/s", worstRatio, worstStart, e.getFloodedRequestRate())
+		"%.2f (from %d s); a flooded node received %.0f client requests/s, and a quarter of them at least %.0f", worstRatio, worstStart, meanRate, upperQuartileRate)
 }
