@@ -35,36 +35,61 @@ type readProfile struct {
 	blockedShare float64
 	roundTrip    time.Duration
 	seconds      int
+	// siteRoundTrips, unless nil, are the pairs of sim.NewRoundTripMatrix for three sites. Node i is at site siteIndexes[i mod
+	// its length], or else i mod 3. Each site is a zone, unless hasNoZones is set.
+	siteRoundTrips []time.Duration
+	siteIndexes    []int
+	hasNoZones     bool
+	// blocksOneSite takes all blocked nodes from site 0.
+	blocksOneSite bool
 }
+
+const profileSiteCount = 3
 
 type readMeasurement struct {
 	errorCount                                      int
 	median, p999                                    time.Duration
 	requestsPerRead, readRequestsPerRead, loadRatio float64
 	relayedShare                                    float64
+	// siteMedians is indexed by the coordinator's site.
+	siteMedians           []time.Duration
+	writeMedian, writeP99 time.Duration
 }
 
 func (m readMeasurement) String() string {
-	return fmt.Sprintf("errors=%d p50=%.1fms p99.9=%.0fms requests=%.2f read_requests=%.2f load_ratio=%.2f relayed=%.2f", m.errorCount,
-		m.median.Seconds()*1000, m.p999.Seconds()*1000, m.requestsPerRead, m.readRequestsPerRead, m.loadRatio, m.relayedShare)
+	return fmt.Sprintf("errors=%d p50=%.1fms p99.9=%.0fms requests=%.2f read_requests=%.2f load_ratio=%.2f relayed=%.2f site_p50=%v write_p50=%v write_p99=%v", m.errorCount,
+		m.median.Seconds()*1000, m.p999.Seconds()*1000, m.requestsPerRead, m.readRequestsPerRead, m.loadRatio, m.relayedShare,
+		m.siteMedians, m.writeMedian.Round(time.Millisecond), m.writeP99.Round(time.Millisecond))
 }
 
 // readRun sends the load of a profile. It records no history, which would take most of the time.
 type readRun struct {
 	*fixture
-	profile    readProfile
-	zipf       keyspace.Zipf
-	nodes      []wire.NodeID
-	latencies  []time.Duration
-	errorCount int
+	profile        readProfile
+	zipf           keyspace.Zipf
+	nodes          []wire.NodeID
+	latencies      []time.Duration
+	errorCount     int
+	siteLatencies  [profileSiteCount][]time.Duration
+	writeLatencies []time.Duration
 }
 
 func startProfileFixture(t *testing.T, profile readProfile, seed uint64) *fixture {
 	t.Helper()
-	f := &fixture{t: t, Cluster: sim.NewCluster(sim.Config{
+	config := sim.Config{
 		Seed: seed, NodeCount: profile.nodeCount, ShardCount: cmp.Or(profile.shardCount, placement.GetShardCount(profile.nodeCount)),
 		CacheSize: 16 << 20, Settings: wire.Settings{EpochDuration: time.Minute, RelocationPeriod: 24 * time.Hour},
-	})}
+	}
+	if profile.siteRoundTrips != nil {
+		config.RoundTrips, config.SiteIndexes = sim.NewRoundTripMatrix(profileSiteCount, profile.siteRoundTrips...), profile.siteIndexes
+		if config.SiteIndexes == nil {
+			config.SiteIndexes = []int{0, 1, 2}
+		}
+		if !profile.hasNoZones {
+			config.ZoneIndexes = config.SiteIndexes
+		}
+	}
+	f := &fixture{t: t, Cluster: sim.NewCluster(config)}
 	f.MaxEventCount *= 1 + profile.nodeCount/256
 	roundTrip := cmp.Or(profile.roundTrip, time.Millisecond)
 	jitter := min(roundTrip/4, time.Millisecond)
@@ -103,6 +128,8 @@ func (r *readRun) startOperation() {
 		if _, isUnblocked := slices.BinarySearch(r.nodes, via); !isUnblocked {
 			return
 		}
+		site := r.GetMachine(via).Site
+		r.siteLatencies[site] = append(r.siteLatencies[site], r.Now()-startedAt)
 		if r.latencies = append(r.latencies, r.Now()-startedAt); err != nil {
 			if r.errorCount++; r.errorCount%100 == 1 {
 				r.t.Logf("error %d at %v, after %v on node %d: %v", r.errorCount, r.Now(), r.Now()-startedAt, via, err)
@@ -110,14 +137,20 @@ func (r *readRun) startOperation() {
 		}
 	})
 	if r.profile.hasWrites && r.Random.IntN(readsPerWrite) == 0 {
-		r.startAttempt(via, r.NewPut(history.KeyIndex(r.zipf.DrawRank(r.Random)), 1<<10))
+		r.StartAttempt(via, r.NewPut(history.KeyIndex(r.zipf.DrawRank(r.Random)), 1<<10), func(api.WriteResult, error) {
+			r.writeLatencies = append(r.writeLatencies, r.Now()-startedAt)
+		})
 	}
 	r.Schedule(time.Duration(r.Random.ExpFloat64()/designReadsPerNode/float64(r.profile.nodeCount)*float64(time.Second)), r.startOperation)
 }
 
 func (r *readRun) blockNodes() {
 	isBlocked := make([]bool, len(r.nodes))
-	for _, node := range r.Random.Perm(len(r.nodes))[:int(r.profile.blockedShare*float64(len(r.nodes)))] {
+	candidates := r.Random.Perm(len(r.nodes))
+	if r.profile.blocksOneSite {
+		candidates = slices.DeleteFunc(candidates, func(node int) bool { return r.GetMachine(r.nodes[node]).Site != 0 })
+	}
+	for _, node := range candidates[:int(r.profile.blockedShare*float64(len(r.nodes)))] {
 		isBlocked[node] = true
 	}
 	r.nodes = slices.DeleteFunc(r.nodes, func(node wire.NodeID) bool { return isBlocked[node] })
@@ -139,7 +172,7 @@ func (r *readRun) sampleRequestCounts() (counts []int) {
 // measureReads returns the load ratio of the worst window, and the p99.9 of the worst 5 s.
 func (r *readRun) measureReads() (result readMeasurement) {
 	r.blockNodes()
-	r.latencies, r.errorCount = nil, 0
+	r.latencies, r.siteLatencies, r.writeLatencies, r.errorCount = nil, [profileSiteCount][]time.Duration{}, nil, 0
 	readRequestCount, relayedCount := r.countPeerReadRequests(), r.GetCounters().RelayedReads
 	requestCounts, readCounts := [][]int{r.sampleRequestCounts()}, []int{0}
 	getRequestCounts := func(from, to int) (maxCount, totalCount int) {
@@ -170,6 +203,14 @@ func (r *readRun) measureReads() (result readMeasurement) {
 	result.errorCount, result.median = r.errorCount, getQuantile(r.latencies, 0.5)
 	result.requestsPerRead, result.readRequestsPerRead = float64(requestCount)/readCount, float64(r.countPeerReadRequests()-readRequestCount)/readCount
 	result.relayedShare = float64(r.GetCounters().RelayedReads-relayedCount) / readCount
+	for _, latencies := range r.siteLatencies {
+		if len(latencies) > 0 {
+			result.siteMedians = append(result.siteMedians, getQuantile(latencies, 0.5).Round(100*time.Microsecond))
+		}
+	}
+	if len(r.writeLatencies) > 0 {
+		result.writeMedian, result.writeP99 = getQuantile(r.writeLatencies, 0.5), getQuantile(r.writeLatencies, 0.99)
+	}
 	return result
 }
 
@@ -187,6 +228,19 @@ func init() {
 	flag.BoolVar(&flagProfile.hasWrites, "reads.writes", true, "send one write for 30 reads")
 	flag.Float64Var(&flagProfile.blockedShare, "reads.blocked", 0, "share of the nodes that is blocked")
 	flag.DurationVar(&flagProfile.roundTrip, "reads.round-trip", time.Millisecond, "round trip between nodes")
+	flag.Func("reads.site-round-trip", "round trip between two of three sites; repeat it for unequal pairs", func(text string) error {
+		roundTrip, err := time.ParseDuration(text)
+		flagProfile.siteRoundTrips = append(flagProfile.siteRoundTrips, roundTrip)
+		return err
+	})
+	flag.Func("reads.sites", "the sites of consecutive nodes, such as 0012", func(digits string) error {
+		for _, digit := range digits {
+			flagProfile.siteIndexes = append(flagProfile.siteIndexes, int(digit-'0'))
+		}
+		return nil
+	})
+	flag.BoolVar(&flagProfile.hasNoZones, "reads.no-zones", false, "name no zone for the sites")
+	flag.BoolVar(&flagProfile.blocksOneSite, "reads.block-one-site", false, "take all blocked nodes from site 0")
 	flag.IntVar(&flagProfile.seconds, "reads.seconds", 30, "virtual seconds to measure")
 }
 

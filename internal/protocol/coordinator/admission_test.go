@@ -36,8 +36,10 @@ func TestWindowAppliesOnlyToASlowShardDuringCongestion(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 3)
-			for range 10 {
-				c.endpoints[0].RoundTrip.Observe(test.roundTrip)
+			c.Network.Conditions.Latency = simenv.Latency{Min: test.roundTrip / 2, Max: test.roundTrip / 2}
+			for range 30 {
+				c.GetMachine(0).Submit(func() { c.endpoints[0].CheckCongestion() })
+				c.RunFor(100 * time.Millisecond)
 			}
 			delay := (test.roundTrip + test.queueDelay) / 2
 			c.Network.Conditions.Latency = simenv.Latency{Min: delay, Max: delay}

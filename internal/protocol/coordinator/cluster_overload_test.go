@@ -55,14 +55,14 @@ func TestOverloadIsReportedWithoutAnyAnswerAndWithSlowReplies(t *testing.T) {
 	var detectors []*overloadDetector
 	for _, endpoint := range c.endpoints {
 		for range 10 {
-			endpoint.RoundTrip.Observe(0)
+			endpoint.RoundTrip.Excess.Observe(0)
 		}
 		detectors = append(detectors, newOverloadDetector(endpoint))
 	}
 	for elapsed := time.Duration(0); elapsed < 12*time.Second && !t.Failed(); elapsed += interval {
 		for node, detector := range detectors {
 			c.GetMachine(wire.NodeID(node)).Submit(func() {
-				detector.endpoint.RoundTrip.Observe(2 * time.Second)
+				detector.endpoint.RoundTrip.Excess.Observe(2 * time.Second)
 				if detector.recordRefusals(20); !detector.checkCluster() && elapsed > 3*time.Second {
 					t.Errorf("after %v, checkCluster of node %d is false", elapsed, node)
 				}
@@ -80,9 +80,9 @@ func TestReadLimitsAllowMoreLatencyOnlyInAnOverloadedCluster(t *testing.T) {
 		readLimit: newFullReadLimit(&fixedCongestion{isConfirmed: true}),
 	}
 	for range 10 {
-		endpoint.RoundTrip.Observe(0)
+		endpoint.RoundTrip.Excess.Observe(0)
 	}
-	endpoint.RoundTrip.Observe(time.Second)
+	endpoint.RoundTrip.Excess.Observe(time.Second)
 	window := &c.reads.windows[0]
 	window.runningCount = 20
 	window.successes.Add(0, 10)

@@ -299,7 +299,7 @@ func (m *Maintainer) callWorker(request wire.Value, timeout time.Duration, done 
 // findWorker passes done a random node that answers a probe now, or else this node. A job is too costly
 // to hedge, and one that went to a blocked node would hold its page until it timed out.
 func (m *Maintainer) findWorker(done func(wire.NodeID)) {
-	race := &rpc.Race{Class: wire.ClassMaintenance, Latency: &m.endpoint.RoundTrip, Deadline: m.endpoint.Clock.Now() + 4*m.endpoint.RoundTrip.GetTimeout()}
+	race := &rpc.Race{Class: wire.ClassMaintenance, Latency: &m.endpoint.RoundTrip.Excess, Deadline: m.endpoint.Clock.Now() + 4*m.endpoint.RoundTrip.GetTimeout()}
 	race.OnTimeout = func() { done(m.endpoint.Self) }
 	race.RunRound = func(int) {
 		node := m.endpoint.Self

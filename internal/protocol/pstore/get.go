@@ -34,7 +34,7 @@ func (s *Store) escalate(operation Operation, reference *wire.Reference, request
 	}
 	holders = s.endpoint.OrderCandidates(holders, 0)
 	var lacking []wire.NodeID
-	race := &rpc.Race{Class: operation.Class, Latency: &s.endpoint.RoundTrip, Deadline: operation.Deadline, OnTimeout: fail, Trace: operation.Trace}
+	race := &rpc.Race{Class: operation.Class, Latency: &s.endpoint.RoundTrip.Excess, Deadline: operation.Deadline, OnTimeout: fail, Trace: operation.Trace}
 	askHolder := func(holder wire.NodeID) {
 		race.Call(holder, request, func(reply wire.Value) {
 			if accept(holder, reply, lacking) {

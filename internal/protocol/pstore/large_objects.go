@@ -26,7 +26,7 @@ const (
 
 // link counts the bytes of this node's large transfers in one direction, which slow each other down.
 type link struct {
-	roundTrip *hedging.Latency
+	roundTrip *rpc.RoundTrips
 	byteCount int
 }
 
@@ -46,7 +46,7 @@ func (l *link) getDrainTime() time.Duration {
 // findResponsiveHolder passes done the index of the first of holders to answer a ping, from the index first on. Pings
 // hedge early at little cost, so a transfer needs a hedge only if its holder fails meanwhile.
 func (s *Store) findResponsiveHolder(operation Operation, holders []wire.NodeID, first int, done func(index int)) *rpc.Race {
-	race, nextIndex := &rpc.Race{Class: operation.Class, Latency: &s.endpoint.RoundTrip, Deadline: operation.Deadline}, first
+	race, nextIndex := &rpc.Race{Class: operation.Class, Latency: &s.endpoint.RoundTrip.Excess, Deadline: operation.Deadline}, first
 	race.RunRound = func(round int) {
 		for range getRoundSize(round, holders) {
 			index := nextIndex % len(holders)
@@ -79,7 +79,7 @@ func (p *put) isDistributed() bool {
 // pingTarget queues a target once it answers. It replaces one that does not, long before the round ends.
 func (p *put) pingTarget(to *target) {
 	endpoint, putRound := p.store.endpoint, p.round
-	race := &rpc.Race{Class: p.race.Class, Latency: &endpoint.RoundTrip, Deadline: p.race.Deadline}
+	race := &rpc.Race{Class: p.race.Class, Latency: &endpoint.RoundTrip.Excess, Deadline: p.race.Deadline}
 	race.RunRound = func(round int) {
 		switch {
 		case !p.race.IsRunning() || p.round != putRound:

@@ -111,7 +111,7 @@ func (c *inventoryCall) selectNextMember(group wire.GroupAddress) {
 
 func (c *inventoryCall) checkMember(group wire.GroupAddress, member wire.NodeID) {
 	e := c.endpoint
-	race := &rpc.Race{Class: wire.ClassMaintenance, Latency: &e.RoundTrip, Deadline: e.Clock.Now() + groupclient.SlowCallDelay + 2*e.RoundTrip.GetTimeout() + e.GetBackoff()}
+	race := &rpc.Race{Class: wire.ClassMaintenance, Latency: &e.RoundTrip.Excess, Deadline: e.Clock.Now() + groupclient.SlowCallDelay + 2*e.RoundTrip.GetTimeout() + e.GetBackoff()}
 	race.OnTimeout = func() { c.recordFailure(group, member) }
 	race.RunRound = func(round int) {
 		if round < pingsPerCheck {

@@ -15,7 +15,7 @@ const (
 	maxBackoff = 1500 * time.Millisecond
 )
 
-// commonDelayEstimator measures the round trip that nearly all peers exceed. It uses the lower quartile over distinct peers,
+// commonDelayEstimator measures the excess (see RoundTrips) that nearly all peers exceed. It uses the lower quartile over distinct peers,
 // so a few flooded peers cannot raise it. It is at most the last sample, so it falls as soon as a congestion ends.
 type commonDelayEstimator struct {
 	// peers and samples have the same indexes, oldest first.
@@ -38,15 +38,9 @@ func (c *commonDelayEstimator) addSample(peer wire.NodeID, sentAt, sample time.D
 	c.roundTrip, c.nextSentAt = min(slices.Sorted(slices.Values(c.samples))[len(c.samples)/4], sample), sentAt+minSampleInterval
 }
 
-// observeRoundTrip records the latency of a request that peer has just answered without waiting.
-func (e *Endpoint) observeRoundTrip(peer wire.NodeID, sample time.Duration) {
-	e.RoundTrip.Observe(sample)
-	e.commonDelay.addSample(peer, e.Clock.Now()-sample, sample)
-}
-
 // GetBackoff returns the time to add to a timeout whose expiry causes traffic: twice the queueing that is common to all
 // peers, and zero without congestion. The maximum of a hedging.Latency, which limits the effect of a few slow peers, would
 // otherwise make every request repeat once all peers are slow. See journal/congestion.md.
 func (e *Endpoint) GetBackoff() time.Duration {
-	return min(2*max(0, e.commonDelay.roundTrip-e.getUncongestedRoundTrip()-maxQueueDelay), maxBackoff)
+	return min(2*max(0, e.RoundTrip.commonDelay.roundTrip-e.getUncongestedExcess()-maxQueueDelay), maxBackoff)
 }

@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// Peers are congested once the mean round trip exceeds the base by maxQueueDelay. Peers at different distances may
-	// add the base again, up to maxDistanceSpread.
-	maxQueueDelay     = 20 * time.Millisecond
-	maxDistanceSpread = 60 * time.Millisecond
+	// Peers are congested once the mean excess (see RoundTrips) is maxQueueDelay above its base. The jitter of slow
+	// machines may add the base again, up to maxJitter.
+	maxQueueDelay = 20 * time.Millisecond
+	maxJitter     = 60 * time.Millisecond
 	// CheckCongestion sends at most one ping in minPingInterval, or in two round trips.
 	minPingInterval = 20 * time.Millisecond
 	pingTimeout     = time.Second
@@ -20,33 +20,37 @@ const (
 // by pinging random peers, because a node in no group has few other samples.
 func (e *Endpoint) CheckCongestion() bool {
 	if now := e.Clock.Now(); now >= e.nextPingAt && len(e.activePeers) > 0 {
-		e.nextPingAt = now + max(minPingInterval, 2*e.RoundTrip.GetMean())
-		race := &Race{Class: wire.ClassBackground, Delay: pingTimeout, Deadline: now + pingTimeout}
-		race.RunRound = func(int) {
-			peer := e.activePeers[e.Random.IntN(len(e.activePeers))]
-			race.Poll(peer, &wire.PingRequest{}, func(wire.Value) {
-				race.Finish()
-				e.observeRoundTrip(peer, e.Clock.Now()-now)
-			})
-		}
-		e.StartRace(race)
+		e.nextPingAt = now + max(minPingInterval, 2*e.RoundTrip.Excess.GetMean())
+		e.pingPeer(e.drawMeasuredPeer(), func() {})
 	}
 	return e.GetQueueDelay() > maxQueueDelay
 }
 
-// GetQueueDelay returns the part of the mean round trip that distance does not explain. It may be negative.
-func (e *Endpoint) GetQueueDelay() time.Duration {
-	return e.RoundTrip.GetMean() - e.getUncongestedRoundTrip()
+// drawMeasuredPeer returns a random active peer. It prefers a measured one, because no other reveals queueing.
+func (e *Endpoint) drawMeasuredPeer() (peer wire.NodeID) {
+	first := e.Random.IntN(len(e.activePeers))
+	for offset := range e.activePeers {
+		if peer = e.activePeers[(first+offset)%len(e.activePeers)]; e.RoundTrip.peers[peer].hasDistance() {
+			break
+		}
+	}
+	return peer
 }
 
-func (e *Endpoint) getUncongestedRoundTrip() time.Duration {
-	base := e.RoundTrip.GetBase()
-	return base + min(base, maxDistanceSpread)
+// GetQueueDelay returns the part of the mean round trip that neither distance nor jitter explains. It may be negative.
+func (e *Endpoint) GetQueueDelay() time.Duration {
+	return e.RoundTrip.Excess.GetMean() - e.getUncongestedExcess()
+}
+
+func (e *Endpoint) getUncongestedExcess() time.Duration {
+	base := e.RoundTrip.Excess.GetBase()
+	return base + min(base, maxJitter)
 }
 
 // ObservePeriodicRoundTrip adds a sample that is taken about once a second. It may halve the queue delay, so a node
 // with few other samples forgets a congestion within seconds.
 func (e *Endpoint) ObservePeriodicRoundTrip(peer wire.NodeID, sample time.Duration) {
-	e.RoundTrip.LimitMean(max(sample, e.RoundTrip.GetMean()-e.GetQueueDelay()/2))
+	excess := &e.RoundTrip.Excess
+	excess.LimitMean(max(sample-e.RoundTrip.GetMinDistance(peer), 0, excess.GetMean()-e.GetQueueDelay()/2))
 	e.observeRoundTrip(peer, sample)
 }

@@ -21,15 +21,14 @@ type Endpoint struct {
 	Self        wire.NodeID
 	Incarnation wire.Incarnation
 	Counters    api.Counters
-	// RoundTrip estimates the latency of requests that a peer answers at once.
-	RoundTrip hedging.Latency
+	RoundTrip   RoundTrips
 
 	handlers      map[reflect.Type]func(Caller, wire.Value)
 	calls         map[uint64]*call
 	nextRequestID uint64
 	detector      detector
 	health        selfHealth
-	commonDelay   commonDelayEstimator
+	prober        distanceProber
 	repeats       hedging.Limiter
 	nextPingAt    time.Duration
 	activePeers   []wire.NodeID
@@ -40,11 +39,13 @@ type Endpoint struct {
 
 // call is a request that has not been answered.
 type call struct {
-	id      uint64
-	to      wire.NodeID
-	sentAt  time.Duration
-	latency *hedging.Latency
-	trace   *Trace
+	id     uint64
+	to     wire.NodeID
+	sentAt time.Duration
+	// distance is that of to.
+	distance time.Duration
+	latency  *hedging.Latency
+	trace    *Trace
 	// onReply is nil once the caller has lost interest.
 	onReply    func(wire.Value)
 	isAnswered bool
@@ -60,7 +61,7 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 		Tracker:     clustertime.NewTracker(environment),
 		Self:        self,
 		Incarnation: wire.Incarnation(environment.Random.Uint64() | 1),
-		RoundTrip:   hedging.Latency{Minimum: 15 * time.Millisecond, Maximum: 250 * time.Millisecond, DeviationCount: 4},
+		RoundTrip:   newRoundTrips(self),
 		handlers:    map[reflect.Type]func(Caller, wire.Value){},
 		calls:       map[uint64]*call{},
 		// A random origin keeps a reply to an earlier incarnation from matching a request of this one.
@@ -203,7 +204,7 @@ func (e *Endpoint) dispatch(from wire.NodeID, envelope wire.Envelope) {
 
 func (e *Endpoint) startCall(request *call, class wire.Class, deadline time.Duration, body wire.Value) {
 	e.nextRequestID++
-	request.id, request.sentAt = e.nextRequestID, e.Clock.Now()
+	request.id, request.sentAt, request.distance = e.nextRequestID, e.Clock.Now(), e.RoundTrip.GetDistance(request.to)
 	e.calls[request.id] = request
 	if request.latency != nil && request.to != e.Self {
 		e.watchCall(request)
@@ -227,12 +228,14 @@ func (e *Endpoint) completeCall(from wire.NodeID, envelope wire.Envelope) {
 	delete(e.calls, request.id)
 	request.isAnswered = true
 	e.detector.RecordReply(from)
+	now := e.Clock.Now()
 	switch _, isRefusal := envelope.Body.(*wire.Refusal); {
 	case request.latency == nil || isRefusal:
-	case request.latency != &e.RoundTrip:
-		request.latency.Observe(e.Clock.Now() - request.sentAt)
+	case request.latency != &e.RoundTrip.Excess:
+		e.limitDistance(from, now-request.sentAt)
+		request.latency.Observe(max(0, now-request.sentAt-e.RoundTrip.GetMinDistance(from)))
 	case from != e.Self:
-		e.observeRoundTrip(from, e.Clock.Now()-request.sentAt)
+		e.observeRoundTrip(from, now-request.sentAt)
 	}
 	if onReply := request.onReply; onReply != nil {
 		request.onReply = nil

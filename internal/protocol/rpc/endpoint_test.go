@@ -55,7 +55,7 @@ func (n *testNetwork) reply(caller Caller) {
 
 // callOnce sends one watched request to peer, and returns its Caller.
 func (n *testNetwork) callOnce(peer wire.NodeID, onReply func(wire.Value)) Caller {
-	race := &Race{Latency: &n.client.RoundTrip, Deadline: n.client.Clock.Now() + 100*time.Millisecond}
+	race := &Race{Latency: &n.client.RoundTrip.Excess, Deadline: n.client.Clock.Now() + 100*time.Millisecond}
 	race.RunRound = func(round int) {
 		if round == 0 {
 			race.Call(peer, &wire.ProbeRequest{}, onReply)
@@ -116,10 +116,10 @@ func TestDetectorExtendsSuspicionAfterSecondLossAndEndsItOnReply(t *testing.T) {
 func TestSlowNodeWaitsLongerBeforeItSuspects(t *testing.T) {
 	n := newTestNetwork(t)
 	for range 32 {
-		n.client.RoundTrip.Observe(time.Millisecond)
+		n.client.RoundTrip.Excess.Observe(time.Millisecond)
 	}
 	for range 20 {
-		n.client.RoundTrip.Observe(n.client.RoundTrip.Maximum)
+		n.client.RoundTrip.Excess.Observe(n.client.RoundTrip.Excess.Maximum)
 	}
 	n.callOnce(1, func(wire.Value) {})
 	for _, expected := range []bool{false, true} {
@@ -155,7 +155,7 @@ func TestDistantPeerMayTakeSeveralRoundTripsToReply(t *testing.T) {
 	const distance = 80 * time.Millisecond
 	n := newTestNetwork(t)
 	for range 64 {
-		n.client.RoundTrip.Observe(distance)
+		n.client.RoundTrip.Excess.Observe(distance)
 	}
 	n.callOnce(1, func(wire.Value) {})
 	for _, expected := range []bool{false, true} {

@@ -24,7 +24,8 @@ const (
 var schedule = hedging.Schedule{EarlyRoundCount: 2, Growth: 1.5, MaxDelay: 250 * time.Millisecond}
 
 // Race runs rounds of requests on a widening schedule, until Finish or the deadline. Replies to earlier
-// rounds still count. The caller fills the exported fields and calls Endpoint.StartRace.
+// rounds still count. A round also waits for the distance of each node that it calls, so neither Latency nor Delay
+// includes that. The caller fills the exported fields and calls Endpoint.StartRace.
 type Race struct {
 	Class wire.Class
 	// Latency receives the samples, and gives the first hedge delay. If it is nil, Delay does, and a
@@ -49,9 +50,11 @@ type Race struct {
 	calls          []*call
 	startedAt      time.Duration
 	roundStartedAt time.Duration
-	roundCount     int
-	retryCount     int
-	isFinished     bool
+	// roundDelay is the duration of the current round without distances. With them it lasts until distantReplyAt.
+	roundDelay, distantReplyAt time.Duration
+	roundCount                 int
+	retryCount                 int
+	isFinished                 bool
 }
 
 // StartRace runs the first round of race.
@@ -79,7 +82,8 @@ func (r *Race) startRound() {
 		}
 		return
 	}
-	r.scheduleHedge(min(schedule.GetDelay(r.roundCount-r.retryCount, r.Delay)+r.endpoint.GetBackoff(), remaining))
+	r.roundDelay, r.distantReplyAt = schedule.GetDelay(r.roundCount-r.retryCount, r.Delay)+r.endpoint.GetBackoff(), 0
+	r.scheduleHedge(min(r.roundDelay, remaining))
 	r.roundCount++
 	r.roundStartedAt = clock.Now()
 	r.RunRound(r.roundCount - 1)
@@ -109,6 +113,10 @@ func (r *Race) startHedge() {
 		minDuration = min(queueDelaysPerRound*r.endpoint.GetQueueDelay(), unbudgetedHedgeDelay)
 	}
 	clock := r.endpoint.Clock
+	if wait := min(r.distantReplyAt, r.Deadline) - clock.Now(); wait > 0 {
+		r.scheduleHedge(wait)
+		return
+	}
 	if wait := min(r.roundStartedAt+minDuration, r.Deadline) - clock.Now(); wait > 0 {
 		r.scheduleHedge(min(wait, 2*r.Delay))
 		return
@@ -160,7 +168,9 @@ func (r *Race) startCall(request *call, body wire.Value) {
 	}
 	r.calls, request.trace = append(r.calls, request), r.Trace
 	r.Trace.recordAttempt()
-	r.endpoint.startCall(request, r.Class, r.Deadline, body)
+	if r.endpoint.startCall(request, r.Class, r.Deadline, body); request.distance > 0 {
+		r.distantReplyAt = max(r.distantReplyAt, request.sentAt+request.distance+r.roundDelay)
+	}
 }
 
 // RestartRound counts the transfer time of the current round from now.

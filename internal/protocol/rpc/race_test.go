@@ -76,7 +76,7 @@ func TestHandlerReceivesTheDeadlineOfTheRace(t *testing.T) {
 
 // startUnansweredRace asks 10 peers in each round for 1.5 s.
 func (n *testNetwork) startUnansweredRace(breaker *Breaker) *Race {
-	race := &Race{Latency: &n.client.RoundTrip, Breaker: breaker, Deadline: n.client.Clock.Now() + 1500*time.Millisecond}
+	race := &Race{Latency: &n.client.RoundTrip.Excess, Breaker: breaker, Deadline: n.client.Clock.Now() + 1500*time.Millisecond}
 	race.RunRound = func(int) {
 		for range 10 {
 			race.Call(1, &wire.ProbeRequest{}, func(wire.Value) {})
@@ -93,7 +93,7 @@ func TestOpenBreakerLeavesTheRepeatBudgetToOtherRaces(t *testing.T) {
 			n.startUnansweredRace(breaker)
 			n.RunFor(50 * time.Millisecond)
 		}
-		race := &Race{Latency: &n.client.RoundTrip, Deadline: n.client.Clock.Now() + time.Second, RunRound: func(int) {}}
+		race := &Race{Latency: &n.client.RoundTrip.Excess, Deadline: n.client.Clock.Now() + time.Second, RunRound: func(int) {}}
 		n.runOn(0, func() {
 			n.client.TryRepeat()
 			n.client.TryRepeat()

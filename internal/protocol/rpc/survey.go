@@ -9,7 +9,7 @@ import (
 // maxSurveySize does not depend on the size of the cluster.
 const maxSurveySize = 24
 
-// SetRoster replaces the set of peers.
+// SetRoster replaces the set of peers. It keeps nodes, which must be sorted by ID and not be modified.
 func (e *Endpoint) SetRoster(nodes []wire.Node) {
 	e.detector.NodeCount, e.activePeers = len(nodes), e.activePeers[:0]
 	for index := range nodes {
@@ -18,6 +18,7 @@ func (e *Endpoint) SetRoster(nodes []wire.Node) {
 		}
 	}
 	e.Network.SetRoster(nodes)
+	e.setProbedRoster(nodes)
 }
 
 // GetRosterSize returns the number of nodes that SetRoster last received.

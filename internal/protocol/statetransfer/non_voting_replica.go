@@ -189,7 +189,7 @@ func (m *nonVotingReplica) fetchWholeState(attemptCount int) {
 // fetchEntries asks the sources in turn, until a reply changes the non-voting replica.
 func (m *nonVotingReplica) fetchEntries() {
 	address, applied, needsStateCount := m.goal.group, m.getCheckpoint(m.goal.group), 0
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: m.endpoint.RoundTrip.GetTimeout(), Deadline: m.fetchDeadline}
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: m.endpoint.RoundTrip.Excess.GetTimeout(), Deadline: m.fetchDeadline}
 	// Only an install delays requests, so only it is worth duplicate replies.
 	if m.goal.successor == nil {
 		race.Delay += pieceRetryDelay

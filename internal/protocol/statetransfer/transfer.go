@@ -79,7 +79,7 @@ func (t *Transfer) finish(state *index.State, err error) {
 }
 
 func (t *Transfer) requestPiece(timeout time.Duration) {
-	request, roundTrip := t.next, t.endpoint.RoundTrip.GetTimeout()+t.queueDelay
+	request, roundTrip := t.next, t.endpoint.RoundTrip.Excess.GetTimeout()+t.endpoint.RoundTrip.GetDistance(t.source)+t.queueDelay
 	t.next.PieceIndex++
 	sentAt := t.endpoint.Clock.Now()
 	t.nextRequestAt = sentAt + pieceInterval
@@ -107,7 +107,7 @@ func (t *Transfer) requestPiece(timeout time.Duration) {
 
 // recordLatency leaves a congested path idle for as long as the last piece has occupied it.
 func (t *Transfer) recordLatency(latency time.Duration) {
-	if t.queueDelay = max(0, latency-t.endpoint.RoundTrip.GetBase()); t.queueDelay > maxQueueDelay {
+	if t.queueDelay = max(0, latency-t.endpoint.RoundTrip.Excess.GetBase()-t.endpoint.RoundTrip.GetDistance(t.source)); t.queueDelay > maxQueueDelay {
 		t.nextRequestAt = t.endpoint.Clock.Now() + min(t.queueDelay, pieceRetryDelay)
 	}
 }

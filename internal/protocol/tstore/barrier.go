@@ -44,7 +44,7 @@ func (q *readQueue) startBarrier(readers []Reader) {
 		request: &wire.BarrierRequest{Group: q.address, Applied: q.machine.getCheckpoint()},
 	}
 	b.race = rpc.Race{
-		Class: wire.ClassRead, Latency: &q.endpoint.RoundTrip, Deadline: q.endpoint.Clock.Now() + barrierTimeout,
+		Class: wire.ClassRead, Latency: &q.endpoint.RoundTrip.Excess, Deadline: q.endpoint.Clock.Now() + barrierTimeout,
 		RunRound: b.runRound, OnTimeout: b.fail, Breaker: &q.breaker,
 	}
 	q.endpoint.Counters.Barriers++

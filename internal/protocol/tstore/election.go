@@ -83,7 +83,12 @@ func (e *election) open() {
 
 func (e *election) getStallTimeout() time.Duration {
 	factor := min(maxStallFactor, 1+e.idleTermCount/2)
-	return minStallTimeout*time.Duration(factor) + 2*e.log.getSyncAllowance() + 2*e.endpoint.GetBackoff()
+	return minStallTimeout*time.Duration(factor) + 2*e.getCommitAllowance() + 2*e.endpoint.GetBackoff()
+}
+
+// getCommitAllowance returns the time to allow for one sync and one round trip, which may be to a distant leader.
+func (e *election) getCommitAllowance() time.Duration {
+	return e.log.getSyncAllowance() + max(e.endpoint.RoundTrip.GetTypicalDistance(), e.endpoint.RoundTrip.GetDistance(e.nodes[e.leaderIndex]))
 }
 
 // getStallExtension applies a sudden slowdown of this member's own disk to a stall timeout that is already running.
@@ -217,7 +222,7 @@ func (e *election) startCampaign() {
 
 // postponeCampaign gives the candidate that this member has just supported the time to win.
 func (e *election) postponeCampaign(isVote bool) {
-	delay := 2 * e.log.getSyncAllowance()
+	delay := 2 * e.getCommitAllowance()
 	if isVote {
 		delay = e.getStallTimeout()
 	}

@@ -85,8 +85,9 @@ func (s *Store) describePlacements(status *wire.ShardStatus, descriptor *wire.De
 // findActiveMembers passes done the members that answer a barrier request within a few round trips, and do not lag.
 func (g *group) findActiveMembers(done func([]wire.NodeID)) {
 	var active []wire.NodeID
-	delay := 3 * g.endpoint.RoundTrip.GetTimeout()
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: delay, Deadline: g.endpoint.Clock.Now() + 2*delay}
+	// A first contact takes two round trips.
+	delay, distance := 3*g.endpoint.RoundTrip.Excess.GetTimeout(), g.endpoint.RoundTrip.GetMaxDistance(g.nodes)
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: delay, Deadline: g.endpoint.Clock.Now() + 2*delay + 3*distance}
 	race.OnTimeout = func() { done(slices.Sorted(slices.Values(active))) }
 	race.RunRound = func(int) {
 		for _, node := range excludeNodes(g.nodes, active...) {

@@ -355,9 +355,9 @@ func (l *raftLog) loadRecord(key, value []byte) error {
 	return nil
 }
 
-// getSyncAllowance returns the time to allow for one sync and one round trip.
+// getSyncAllowance returns the time to allow for one sync and one round trip, without its distance.
 func (l *raftLog) getSyncAllowance() time.Duration {
-	return l.syncLatency.GetTimeout() + l.endpoint.RoundTrip.GetTimeout()
+	return l.syncLatency.GetTimeout() + l.endpoint.RoundTrip.Excess.GetTimeout()
 }
 
 // recordUnverifiedTerm keeps the first term that followed an unverified recovery. The disk gets it no later than a

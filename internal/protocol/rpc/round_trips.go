@@ -1,0 +1,240 @@
+package rpc
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// RoundTrips estimates the latency of requests that a peer answers at once, as the sum of two parts:
+//
+//   - The distance of a peer is its least round trip, or zero below minDistance. Timeouts add it, and reads prefer the
+//     peers that have the least.
+//   - The excess is the remainder, and is common to all peers. Only its growth indicates congestion.
+//
+// One estimate for all peers would take a mix of distances for queueing. One for each zone would fail where zones are
+// not sites. So each peer is measured, and its zone only supplies the value until then. See journal/distance.md.
+type RoundTrips struct {
+	// Excess is the Race.Latency of such requests. It has samples only of peers whose distance is measured.
+	Excess hedging.Latency
+
+	self        wire.NodeID
+	commonDelay commonDelayEstimator
+	// roster is sorted by ID.
+	roster []wire.Node
+	// peers has self, and the nodes that have answered a request.
+	peers map[wire.NodeID]*peerDistance
+	// zones has the zones with a measured peer, and cluster summarizes all measured peers. Both are zero in one data
+	// center. They lag behind peers while isSummaryOutdated is set.
+	zones             map[string]distanceSummary
+	cluster           distanceSummary
+	isSummaryOutdated bool
+	measuredCount     int
+}
+
+// distanceSummary describes the distances of a set of measured peers.
+type distanceSummary struct {
+	// A flood can only lengthen a round trip. So an attacker cannot lower minimum, and needs a quarter of the set to
+	// raise upperQuartile.
+	minimum, upperQuartile, maximum time.Duration
+	// isMixed reports that over 1/mixedShareDivisor of the set is at another distance than minimum.
+	isMixed bool
+}
+
+// mixedShareDivisor exceeds the share of the nodes that an attacker floods.
+const mixedShareDivisor = 8
+
+// summarizeDistances sorts distances, which must not be empty.
+func summarizeDistances(distances []time.Duration) distanceSummary {
+	slices.Sort(distances)
+	last := len(distances) - 1
+	return distanceSummary{
+		minimum: distances[0], upperQuartile: distances[last-last/4], maximum: distances[last],
+		isMixed: distances[last-last/mixedShareDivisor] > getSiteLimit(distances[0]),
+	}
+}
+
+// getSiteLimit returns the greatest distance that counts as equal to distance when peers are compared.
+func getSiteLimit(distance time.Duration) time.Duration {
+	return distance + max(minDistance-1, distance/8)
+}
+
+func newRoundTrips(self wire.NodeID) RoundTrips {
+	return RoundTrips{
+		Excess: hedging.Latency{Minimum: 15 * time.Millisecond, Maximum: 250 * time.Millisecond, DeviationCount: 4},
+		self:   self, peers: map[wire.NodeID]*peerDistance{self: {isMeasured: true}}, zones: map[string]distanceSummary{},
+	}
+}
+
+// HasDistantPeer reports whether any peer has a distance. Without one, every distance is zero and every peer is near.
+func (r *RoundTrips) HasDistantPeer() bool { return r.cluster.maximum > 0 }
+
+// GetTypicalDistance returns the distance that three quarters of the peers do not exceed.
+func (r *RoundTrips) GetTypicalDistance() time.Duration { return r.cluster.upperQuartile }
+
+// GetBase returns the round trip without queueing at the typical distance.
+func (r *RoundTrips) GetBase() time.Duration { return r.Excess.GetBase() + r.GetTypicalDistance() }
+
+// GetTimeout returns a round trip that few requests exceed at the typical distance.
+func (r *RoundTrips) GetTimeout() time.Duration {
+	return r.Excess.GetTimeout() + r.GetTypicalDistance()
+}
+
+// GetDistance returns the distance that a timeout must allow for peer. It errs upward until peer is measured.
+func (r *RoundTrips) GetDistance(peer wire.NodeID) time.Duration {
+	if !r.HasDistantPeer() {
+		return 0
+	}
+	if state := r.peers[peer]; state.hasDistance() {
+		return state.distance
+	}
+	if zone, isKnown := r.zones[r.getZone(peer)]; isKnown {
+		return zone.upperQuartile
+	}
+	return r.cluster.upperQuartile
+}
+
+// GetMaxDistance returns the greatest GetDistance of nodes.
+func (r *RoundTrips) GetMaxDistance(nodes []wire.NodeID) (distance time.Duration) {
+	for _, node := range nodes {
+		distance = max(distance, r.GetDistance(node))
+	}
+	return distance
+}
+
+// GetMinDistance returns the distance by which peer is compared with others. It errs downward until peer is measured,
+// so that no peer is avoided without evidence.
+func (r *RoundTrips) GetMinDistance(peer wire.NodeID) time.Duration {
+	if !r.HasDistantPeer() {
+		return 0
+	}
+	if state := r.peers[peer]; state.hasDistance() {
+		return state.distance
+	}
+	return r.zones[r.getZone(peer)].minimum
+}
+
+// GetNearLimit returns the greatest GetMinDistance of the sites that have the minCount nearest of nodes. It includes
+// whole sites, so differences within a site prefer no node, and the nodes of one site agree on the result.
+func (r *RoundTrips) GetNearLimit(nodes []wire.NodeID, minCount int) time.Duration {
+	return getSiteLimit(r.GetNthDistance(nodes, minCount))
+}
+
+// GetNthDistance returns the GetMinDistance within which count of nodes are, or all if there are fewer.
+func (r *RoundTrips) GetNthDistance(nodes []wire.NodeID, count int) time.Duration {
+	if !r.HasDistantPeer() || len(nodes) == 0 {
+		return 0
+	}
+	distances := make([]time.Duration, len(nodes))
+	for index, node := range nodes {
+		distances[index] = r.GetMinDistance(node)
+	}
+	slices.Sort(distances)
+	return distances[min(count, len(nodes))-1]
+}
+
+// SelectNear returns the nodes within GetNearLimit, in their order. The result may be nodes itself.
+func (r *RoundTrips) SelectNear(nodes []wire.NodeID, minCount int) []wire.NodeID {
+	if !r.HasDistantPeer() {
+		return nodes
+	}
+	limit := r.GetNearLimit(nodes, minCount)
+	return slices.DeleteFunc(slices.Clone(nodes), func(node wire.NodeID) bool { return r.GetMinDistance(node) > limit })
+}
+
+func (r *RoundTrips) findNode(id wire.NodeID) *wire.Node {
+	index := sort.Search(len(r.roster), func(index int) bool { return r.roster[index].ID >= id })
+	if index == len(r.roster) || r.roster[index].ID != id {
+		return nil
+	}
+	return &r.roster[index]
+}
+
+func (r *RoundTrips) getZone(peer wire.NodeID) string {
+	if node := r.findNode(peer); node != nil {
+		return node.Zone
+	}
+	return ""
+}
+
+// addSample records that peer has answered a request at once, after sample. It returns the state of peer.
+func (r *RoundTrips) addSample(now time.Duration, peer wire.NodeID, sample time.Duration) *peerDistance {
+	state := r.peers[peer]
+	if state == nil {
+		state = new(peerDistance)
+		r.peers[peer] = state
+	}
+	previous := *state
+	if state.addSample(now, sample, r.isQueueingCommon()); !state.isMeasured && r.isTypicalOfZone(peer, sample) {
+		state.setDistance(now, sample)
+	}
+	if r.recordChange(peer, previous, state); state.isMeasured {
+		excess := sample - state.distance
+		r.Excess.Observe(excess)
+		r.commonDelay.addSample(peer, now-sample, excess)
+	}
+	return state
+}
+
+// limitDistance records that peer has answered any request after latency.
+func (r *RoundTrips) limitDistance(now time.Duration, peer wire.NodeID, latency time.Duration) {
+	if !r.HasDistantPeer() {
+		return
+	}
+	if state := r.peers[peer]; state.hasDistance() && latency < state.distance {
+		previous := *state
+		state.setDistance(now, latency)
+		r.recordChange(peer, previous, state)
+	}
+}
+
+// isTypicalOfZone reports that the measured peers of the zone of peer confirm sample.
+func (r *RoundTrips) isTypicalOfZone(peer wire.NodeID, sample time.Duration) bool {
+	zone, isKnown := r.zones[r.getZone(peer)]
+	return isKnown && isSameDistance(sample, zone.minimum)
+}
+
+// isQueueingCommon reports that nearly all measured peers are slower than their distances.
+func (r *RoundTrips) isQueueingCommon() bool {
+	return r.commonDelay.roundTrip-r.Excess.GetBase() > minDistance
+}
+
+func (r *RoundTrips) recordChange(peer wire.NodeID, previous peerDistance, state *peerDistance) {
+	if previous.isMeasured == state.isMeasured && isSameDistance(previous.distance, state.distance) {
+		return
+	}
+	if !previous.isMeasured {
+		r.measuredCount++
+	}
+	zone := r.getZone(peer)
+	if _, isKnown := r.zones[zone]; !isKnown {
+		r.zones[zone] = distanceSummary{minimum: state.distance, upperQuartile: state.distance, maximum: state.distance}
+	}
+	r.cluster.maximum = max(r.cluster.maximum, state.distance)
+	r.isSummaryOutdated = r.HasDistantPeer()
+}
+
+// updateSummaries takes time in proportion to the roster, so its caller limits its rate.
+func (r *RoundTrips) updateSummaries() {
+	if !r.isSummaryOutdated {
+		return
+	}
+	var all []time.Duration
+	byZone := map[string][]time.Duration{}
+	for index := range r.roster {
+		node := &r.roster[index]
+		if state := r.peers[node.ID]; state.hasDistance() && node.ID != r.self {
+			all, byZone[node.Zone] = append(all, state.distance), append(byZone[node.Zone], state.distance)
+		}
+	}
+	clear(r.zones)
+	for zone, distances := range byZone {
+		r.zones[zone] = summarizeDistances(distances)
+	}
+	if r.cluster, r.isSummaryOutdated = (distanceSummary{}), false; len(all) > 0 {
+		r.cluster = summarizeDistances(all)
+	}
+}
