@@ -91,6 +91,7 @@ func startHotShardRun(t *testing.T, nodeCount, shardCount, groupSize int) *hotSh
 		},
 	}
 	config.Tuning.GroupSize = groupSize
+	flagProfile.applySites(&config)
 	f := &fixture{t: t, Cluster: sim.NewCluster(config)}
 	f.MaxEventCount = math.MaxInt
 	f.Network.Conditions.Latency = simenv.Latency{Min: time.Millisecond / 2, Max: 3 * time.Millisecond / 2}

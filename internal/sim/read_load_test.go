@@ -46,6 +46,19 @@ type readProfile struct {
 
 const profileSiteCount = 3
 
+func (p readProfile) applySites(config *sim.Config) {
+	if p.siteRoundTrips == nil {
+		return
+	}
+	config.RoundTrips, config.SiteIndexes = sim.NewRoundTripMatrix(profileSiteCount, p.siteRoundTrips...), p.siteIndexes
+	if config.SiteIndexes == nil {
+		config.SiteIndexes = []int{0, 1, 2}
+	}
+	if !p.hasNoZones {
+		config.ZoneIndexes = config.SiteIndexes
+	}
+}
+
 type readMeasurement struct {
 	errorCount                                      int
 	median, p999                                    time.Duration
@@ -80,15 +93,7 @@ func startProfileFixture(t *testing.T, profile readProfile, seed uint64) *fixtur
 		Seed: seed, NodeCount: profile.nodeCount, ShardCount: cmp.Or(profile.shardCount, placement.GetShardCount(profile.nodeCount)),
 		CacheSize: 16 << 20, Settings: wire.Settings{EpochDuration: time.Minute, RelocationPeriod: 24 * time.Hour},
 	}
-	if profile.siteRoundTrips != nil {
-		config.RoundTrips, config.SiteIndexes = sim.NewRoundTripMatrix(profileSiteCount, profile.siteRoundTrips...), profile.siteIndexes
-		if config.SiteIndexes == nil {
-			config.SiteIndexes = []int{0, 1, 2}
-		}
-		if !profile.hasNoZones {
-			config.ZoneIndexes = config.SiteIndexes
-		}
-	}
+	profile.applySites(&config)
 	f := &fixture{t: t, Cluster: sim.NewCluster(config)}
 	f.MaxEventCount *= 1 + profile.nodeCount/256
 	roundTrip := cmp.Or(profile.roundTrip, time.Millisecond)

@@ -21,6 +21,9 @@ const (
 	// Congestion prolongs a round by itself (rpc.Endpoint.GetBackoff).
 	maxReadHedgeDelay  = 200 * time.Millisecond
 	readRoundTripCount = 4
+	// NearAttemptCount attempts of a call go to near nodes. Later ones go to any, because an attacker may concentrate
+	// the blocked nodes on one site.
+	NearAttemptCount = 2
 	// SlowCallDelay is the hedge delay of calls that are not reads, whose latency is not estimated.
 	SlowCallDelay = 150 * time.Millisecond
 )

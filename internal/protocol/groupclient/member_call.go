@@ -92,7 +92,7 @@ func (call *memberCall) runRound(round int) {
 
 // selectMember returns the first untried member in the order of the present slot. A hedge in a later slot thus
 // shares the barriers of that slot's member. Any other member would run a barrier for this read alone
-// (journal/pacing.md).
+// (journal/pacing.md). Each site has a member of its own for the slot: its first one in that order.
 func (call *memberCall) selectMember(group wire.GroupAddress) wire.NodeID {
 	c, members := call.client, call.client.directory.GetMembers(call.Shard)
 	// An impaired node has probably lost the reply itself, so it returns to the member of the slot.
@@ -107,7 +107,11 @@ func (call *memberCall) selectMember(group wire.GroupAddress) wire.NodeID {
 		if call.SlotWidth > 1 {
 			first = c.endpoint.Random.IntN(int(call.SlotWidth))
 		}
-		candidates = c.endpoint.OrderSharedCandidates(orderSlotMembers(members, group.ID, c.getSlot()), first)
+		ordered := orderSlotMembers(members, group.ID, c.getSlot())
+		if len(call.tried) < NearAttemptCount {
+			c.endpoint.RoundTrip.MoveNearFirst(ordered)
+		}
+		candidates = c.endpoint.OrderSharedCandidates(ordered, first)
 	}
 	return candidates[max(slices.IndexFunc(candidates, func(node wire.NodeID) bool { return !slices.Contains(call.tried, node) }), 0)]
 }

@@ -15,24 +15,35 @@ import (
 // pageFetchThreshold is the number of remote lookups in one page after which the whole page is cached.
 const pageFetchThreshold = 3
 
-// escalate sends request to one holder at a time, this node and the nearest region first, and hedges
-// outward. accept verifies a reply. It also receives the holders that reported a missing copy. fail runs
+// orderHolders returns this node first if it is a holder, and suspected holders last.
+func (s *Store) orderHolders(reference *wire.Reference) []wire.NodeID {
+	holders, random := slices.DeleteFunc(reference.Holders.GetNodes(), s.directory.Catalog.Roster.IsRemoved), s.endpoint.Random
+	swap := func(first, second int) { holders[first], holders[second] = holders[second], holders[first] }
+	if nearCount := s.endpoint.RoundTrip.MoveNearFirst(holders); nearCount < len(holders) {
+		// A site has only one or two of the roots, which an insider can compute. A hedge to a distant one is slow.
+		random.Shuffle(nearCount, swap)
+		random.Shuffle(len(holders)-nearCount, func(first, second int) { swap(nearCount+first, nearCount+second) })
+	} else if len(holders) > 0 && !slices.Contains(holders, s.endpoint.Self) {
+		// The first four holders are the roots, which share the load. The others follow by the size of their region.
+		swap(0, random.IntN(min(4, len(holders))))
+	}
+	if local := slices.Index(holders, s.endpoint.Self); local >= 0 {
+		swap(0, local)
+	}
+	return s.endpoint.OrderCandidates(holders, 0)
+}
+
+// escalate sends request to one holder at a time, and hedges in the order of orderHolders.
+// accept verifies a reply. It also receives the holders that reported a missing copy. fail runs
 // at the deadline, or as soon as every holder lacks its copy.
 func (s *Store) escalate(operation Operation, reference *wire.Reference, request wire.Value, replySize int,
 	accept func(from wire.NodeID, reply wire.Value, lacking []wire.NodeID) bool, fail func(),
 ) {
-	holders := slices.DeleteFunc(reference.Holders.GetNodes(), s.directory.Catalog.Roster.IsRemoved)
-	if local := slices.Index(holders, s.endpoint.Self); local >= 0 {
-		holders[0], holders[local] = holders[local], holders[0]
-	} else if len(holders) > 0 {
-		// The first four holders are the roots, which share the load.
-		root := s.endpoint.Random.IntN(min(4, len(holders)))
-		holders[0], holders[root] = holders[root], holders[0]
-	} else {
+	holders := s.orderHolders(reference)
+	if len(holders) == 0 {
 		fail()
 		return
 	}
-	holders = s.endpoint.OrderCandidates(holders, 0)
 	var lacking []wire.NodeID
 	race := &rpc.Race{Class: operation.Class, Latency: &s.endpoint.RoundTrip.Excess, Deadline: operation.Deadline, OnTimeout: fail, Trace: operation.Trace}
 	askHolder := func(holder wire.NodeID) {

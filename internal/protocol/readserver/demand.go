@@ -1,6 +1,7 @@
 package readserver
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
@@ -32,6 +33,9 @@ type demand struct {
 	// shardRequestCount estimates the requests to all members that share this window's slot.
 	shardRequestCount float64
 	hotUntil          time.Duration
+	// nearShare is the share of the members that serve this one's site. Each has that many times more slots, so
+	// the thresholds shrink in proportion.
+	nearShare float64
 }
 
 // isConcentrated reports whether a shard with share of the cluster's reads exceeds maxConcentration.
@@ -45,6 +49,8 @@ func (s *Server) getDemand(shard wire.ShardID) *demand {
 	now, d := s.endpoint.Clock.Now(), &s.shards[shard].demand
 	if d.keyReadCounts == nil || now-d.windowStart >= groupclient.SlotDuration {
 		*d = demand{windowStart: now, hotUntil: d.hotUntil, keyReadCounts: make(map[wire.KeyHash]uint32, len(d.keyReadCounts))}
+		members := slices.Clone(s.directory.GetMembers(shard))
+		d.nearShare = float64(s.endpoint.RoundTrip.MoveNearFirst(members)) / float64(len(members))
 	}
 	return d
 }
@@ -52,11 +58,11 @@ func (s *Server) getDemand(shard wire.ShardID) *demand {
 // countKeyDemand is countDemand for the reads of one key. Each of the slotWidth members of a slot receives only its share
 // of the shard's reads, so it multiplies them. Otherwise a wide slot would end the relaying that it serves.
 func (s *Server) countKeyDemand(shard wire.ShardID, key wire.KeyHash, weight uint32, slotWidth uint8) (isShardHot, isKeyHot bool) {
-	const hotCount = uint32(hotKeyRate * groupclient.SlotDuration / time.Second)
 	if !s.isConcentrated(1) {
 		return false, false
 	}
-	counts := s.getDemand(shard).keyReadCounts
+	d := s.getDemand(shard)
+	counts, hotCount := d.keyReadCounts, uint32(hotKeyRate*groupclient.SlotDuration.Seconds()*d.nearShare)
 	previousCount := counts[key]
 	counts[key] = min(previousCount+weight, hotCount)
 	memberCount := uint32(max(1, min(int(slotWidth), s.directory.Catalog.Roster.GroupSize)))
@@ -72,7 +78,7 @@ func (s *Server) countDemand(shard wire.ShardID, weight uint32) bool {
 	now, d := s.endpoint.Clock.Now(), s.getDemand(shard)
 	d.readCount += float64(weight)
 	// A slight excess moves only the coordinators of the excess reads, so a short burst costs few extra hops.
-	hotCount := s.getHotCount()
+	hotCount := s.getHotCount(d)
 	if d.readCount > 3*hotCount {
 		d.hotUntil = now + routingHintDuration
 	}
@@ -80,14 +86,14 @@ func (s *Server) countDemand(shard wire.ShardID, weight uint32) bool {
 }
 
 // getHotCount returns the number of reads in one window above which a shard is hot.
-func (s *Server) getHotCount() float64 {
-	return float64(hotRatePerMember*s.directory.Catalog.Roster.GroupSize) * groupclient.SlotDuration.Seconds()
+func (s *Server) getHotCount(d *demand) float64 {
+	return float64(hotRatePerMember*s.directory.Catalog.Roster.GroupSize) * d.nearShare * groupclient.SlotDuration.Seconds()
 }
 
 // isOverloaded reports, after countDemand, whether shard is more than slightly hot.
 func (s *Server) isOverloaded(shard wire.ShardID) bool {
 	d := &s.shards[shard].demand
-	return d.readCount > overloadFactor*s.getHotCount() || s.endpoint.Clock.Now() < d.hotUntil
+	return d.readCount > overloadFactor*s.getHotCount(d) || s.endpoint.Clock.Now() < d.hotUntil
 }
 
 // computeSlotWidth counts a request after countDemand. It returns zero while the window is too short to tell.

@@ -24,12 +24,14 @@ const (
 	sharedAttemptCount = 2
 	// spareRelayCount is the number of suspected relays that an attempt can pass over.
 	spareRelayCount = 2
+	// maxNearDrawCount draws from the roster almost certainly include a near node, unless those are all draining.
+	maxNearDrawCount = 64
 	// minShardRelayHedgeDelay lets a relay wait for its batch and a barrier, and hedge once itself.
 	minShardRelayHedgeDelay = 120 * time.Millisecond
 )
 
-// relayRoute selects the relays of one read. They come from the whole roster, and all coordinators with the same route
-// select the same ones. The secret group ID hides them from an insider.
+// relayRoute selects the relays of one read. They come from the whole roster, and all coordinators of a site with the same
+// route select the same ones. The secret group ID hides them from an insider.
 type relayRoute struct {
 	kind wire.RelayKind
 	// seed is the hash of a hot key, or the index of a shard's relay. Only a hot key has a lane.
@@ -38,8 +40,9 @@ type relayRoute struct {
 	tried []wire.NodeID
 }
 
+// getRelayCount returns the share of this node's site, so that all sites together send no more batches than one would.
 func (s *Server) getRelayCount() int {
-	return min(max(len(s.directory.Catalog.Roster.Order)/nodesPerRelay, 1), maxRelayCount)
+	return s.endpoint.RoundTrip.CountNear(min(len(s.directory.Catalog.Roster.Order)/nodesPerRelay, maxRelayCount))
 }
 
 // routeByRange gives each range its own relay as the first lane. Further lanes use consecutive relays from a secret one.
@@ -99,7 +102,12 @@ func (s *Server) listRelays(route *relayRoute, group wire.GroupID) []wire.NodeID
 	turn := (uint64(s.endpoint.GetTimestamp()) + offsets.Uint64()%turnMillis) / turnMillis
 	relays := make([]wire.NodeID, len(route.tried)+1+spareRelayCount)
 	for position := range relays {
-		relays[position] = order[(offsets.Uint64()+turn+laneDistance*uint64(route.lane))%uint64(len(order))]
+		for range maxNearDrawCount {
+			relays[position] = order[(offsets.Uint64()+turn+laneDistance*uint64(route.lane))%uint64(len(order))]
+			if len(route.tried) >= groupclient.NearAttemptCount || s.endpoint.RoundTrip.IsNear(relays[position]) {
+				break
+			}
+		}
 	}
 	return relays
 }

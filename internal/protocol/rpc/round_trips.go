@@ -33,6 +33,9 @@ type RoundTrips struct {
 	cluster           distanceSummary
 	isSummaryOutdated bool
 	measuredCount     int
+	// nearDistance is that of IsNear, which distantShare of the roster exceeds. They are updated with the summaries.
+	nearDistance time.Duration
+	distantShare float64
 }
 
 // distanceSummary describes the distances of a set of measured peers.
@@ -44,8 +47,12 @@ type distanceSummary struct {
 	isMixed bool
 }
 
-// mixedShareDivisor exceeds the share of the nodes that an attacker floods.
-const mixedShareDivisor = 8
+const (
+	// One in mixedShareDivisor is more than the share of the nodes that an attacker floods.
+	mixedShareDivisor = 8
+	// nearShareDivisor bounds the factor by which the preference for near nodes can concentrate requests.
+	nearShareDivisor = 10
+)
 
 // summarizeDistances sorts distances, which must not be empty.
 func summarizeDistances(distances []time.Duration) distanceSummary {
@@ -117,12 +124,6 @@ func (r *RoundTrips) GetMinDistance(peer wire.NodeID) time.Duration {
 	return r.zones[r.getZone(peer)].minimum
 }
 
-// GetNearLimit returns the greatest GetMinDistance of the sites that have the minCount nearest of nodes. It includes
-// whole sites, so differences within a site prefer no node, and the nodes of one site agree on the result.
-func (r *RoundTrips) GetNearLimit(nodes []wire.NodeID, minCount int) time.Duration {
-	return getSiteLimit(r.GetNthDistance(nodes, minCount))
-}
-
 // GetNthDistance returns the GetMinDistance within which count of nodes are, or all if there are fewer.
 func (r *RoundTrips) GetNthDistance(nodes []wire.NodeID, count int) time.Duration {
 	if !r.HasDistantPeer() || len(nodes) == 0 {
@@ -136,13 +137,41 @@ func (r *RoundTrips) GetNthDistance(nodes []wire.NodeID, count int) time.Duratio
 	return distances[min(count, len(nodes))-1]
 }
 
-// SelectNear returns the nodes within GetNearLimit, in their order. The result may be nodes itself.
-func (r *RoundTrips) SelectNear(nodes []wire.NodeID, minCount int) []wire.NodeID {
+// IsWithin reports that peer is at distance, apart from jitter, or nearer.
+func (r *RoundTrips) IsWithin(peer wire.NodeID, distance time.Duration) bool {
+	return r.GetMinDistance(peer) <= getSiteLimit(distance)
+}
+
+// MoveNearFirst moves the near ones of nodes to the front, in their order, and returns their count. The near ones are
+// the nearest sites that together have over 1/nearShareDivisor of nodes. Differences within a site prefer no node, so
+// the nodes of one site get the same result, and an attacker cannot narrow it to a few.
+func (r *RoundTrips) MoveNearFirst(nodes []wire.NodeID) (nearCount int) {
 	if !r.HasDistantPeer() {
-		return nodes
+		return len(nodes)
 	}
-	limit := r.GetNearLimit(nodes, minCount)
-	return slices.DeleteFunc(slices.Clone(nodes), func(node wire.NodeID) bool { return r.GetMinDistance(node) > limit })
+	distance, others := r.getNearDistance(nodes), make([]wire.NodeID, 0, len(nodes))
+	for _, node := range nodes {
+		if r.IsWithin(node, distance) {
+			nodes[nearCount] = node
+			nearCount++
+		} else {
+			others = append(others, node)
+		}
+	}
+	copy(nodes[nearCount:], others)
+	return nearCount
+}
+
+func (r *RoundTrips) getNearDistance(nodes []wire.NodeID) time.Duration {
+	return r.GetNthDistance(nodes, 1+len(nodes)/nearShareDivisor)
+}
+
+// IsNear reports whether MoveNearFirst would count peer, among the whole roster.
+func (r *RoundTrips) IsNear(peer wire.NodeID) bool { return r.IsWithin(peer, r.nearDistance) }
+
+// CountNear returns the share of nodeCount that corresponds to the nodes for which IsNear holds, and at least 1.
+func (r *RoundTrips) CountNear(nodeCount int) int {
+	return max(1, nodeCount-int(float64(nodeCount)*r.distantShare))
 }
 
 func (r *RoundTrips) findNode(id wire.NodeID) *wire.Node {
@@ -236,5 +265,9 @@ func (r *RoundTrips) updateSummaries() {
 	}
 	if r.cluster, r.isSummaryOutdated = (distanceSummary{}), false; len(all) > 0 {
 		r.cluster = summarizeDistances(all)
+	}
+	if r.nearDistance, r.distantShare = 0, 0; r.HasDistantPeer() {
+		nodes := wire.ListNodeIDs(r.roster)
+		r.nearDistance, r.distantShare = r.getNearDistance(nodes), 1-float64(r.MoveNearFirst(nodes))/float64(len(nodes))
 	}
 }

@@ -62,8 +62,13 @@ type memberSelector struct {
 	spareCount int
 }
 
-// orderMembers returns the other members that satisfy isEligible, by load, and equal ones in ring order from this one.
-// Those that are suspected, recovering or set in isAsked come last.
+// getMajorityDistance returns the distance of the nearest majority. It is zero in one data center.
+func (s *memberSelector) getMajorityDistance() time.Duration {
+	return s.endpoint.RoundTrip.GetNthDistance(s.nodes, s.majority)
+}
+
+// orderMembers returns the other members that satisfy isEligible. Those within getMajorityDistance come first, by load,
+// and equal ones in ring order from this one. Those that are suspected, recovering or set in isAsked come last.
 func (s *memberSelector) orderMembers(isAsked []bool, isEligible func(member int) bool) []int {
 	members, now := make([]int, 0, len(s.nodes)), s.endpoint.Clock.Now()
 	var reserves []int
@@ -76,8 +81,15 @@ func (s *memberSelector) orderMembers(isAsked []bool, isEligible func(member int
 			members = append(members, member)
 		}
 	}
+	roundTrip, majorityDistance := &s.endpoint.RoundTrip, s.getMajorityDistance()
+	getDetour := func(member int) time.Duration {
+		if roundTrip.IsWithin(s.nodes[member], majorityDistance) {
+			return 0
+		}
+		return roundTrip.GetMinDistance(s.nodes[member])
+	}
 	slices.SortStableFunc(members, func(first, second int) int {
-		return cmp.Compare(s.loads[first].getRequestRate(now), s.loads[second].getRequestRate(now))
+		return cmp.Or(cmp.Compare(getDetour(first), getDetour(second)), cmp.Compare(s.loads[first].getRequestRate(now), s.loads[second].getRequestRate(now)))
 	})
 	return append(members, reserves...)
 }
