@@ -11,7 +11,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
-	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
 
 func TestOneNodeCollectsReportsWhileNoShardIsAvailable(t *testing.T) {
@@ -59,20 +58,23 @@ func TestSlowTransfersDoNotCountAsBlockedStreams(t *testing.T) {
 
 func TestBlockOfStreamsIsReportedOnADistantLink(t *testing.T) {
 	const blocked = 3
-	f := startFixture(t, newConfig())
-	f.Network.Conditions.Latency = simenv.Latency{Min: 70 * time.Millisecond, Max: 75 * time.Millisecond}
+	config := newConfig()
+	config.SiteIndexes = make([]int, config.NodeCount)
+	for node := range config.SiteIndexes {
+		config.SiteIndexes[node] = node
+	}
+	config.RoundTrips = sim.NewRoundTripMatrix(config.NodeCount, 140*time.Millisecond, 150*time.Millisecond)
+	f := startFixture(t, config)
 	f.Network.IsStreamBlocked = func(_, to wire.NodeID) bool { return to == blocked }
 	for _, id := range []wire.NodeID{0, blocked} {
 		areBlocked, err := runCall(f, id, api.Operations.CheckOwnStreams)
 		f.require(err == nil && areBlocked == (id == blocked), "CheckOwnStreams of node %d returned %t and error %v", id, areBlocked, err)
 	}
 	nodes, err := runCall(f, 0, api.Operations.CollectNodeReports)
-	f.require(err == nil && nodes[blocked].Report != nil, "got %+v and error %v", nodes, err)
-	var violation error
-	if !nodes[blocked].Report.AreStreamsBlocked {
-		violation = errors.New("the blocked node reports no blocked streams")
+	f.require(err == nil && len(nodes) == f.Config.NodeCount, "got %d nodes and error %v", len(nodes), err)
+	for _, node := range nodes {
+		f.require(node.Report != nil && node.Report.AreStreamsBlocked == (node.ID == blocked), "node %d reported %+v", node.ID, node.Report)
 	}
-	knownbug.ExpectFailure(t, "bug-slow-link-counts-as-blocked-tcp", violation)
 }
 
 // Each datagram ping takes at least 300 ms, so the round trips of a new stream exceed the check's timeout.

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	streamCheckTimeout = time.Second
-	// joinStreamCheckTimeout is longer, because no report waits for it. It detects a block on a distant link too.
-	joinStreamCheckTimeout = 4 * time.Second
-	streamCheckRetryDelay  = 100 * time.Millisecond
+	// A check may take timeoutDistanceCount times the distance of its peers, within these limits.
+	minStreamCheckTimeout, maxStreamCheckTimeout = time.Second, 4 * time.Second
+	timeoutDistanceCount                         = streamRoundTripCount + 4
+	streamCheckRetryDelay                        = 100 * time.Millisecond
 	// streamRoundTripCount covers the 5 round trips of streamPing and its handshakes, and a retry after a lost segment.
 	streamRoundTripCount = 8
 	// Full datagrams count as lost after minLostPingCount attempts, which span datagramRoundTripCount round trips.
@@ -31,17 +31,22 @@ func newPaddedPing(messageSize int) *wire.PingRequest {
 	return &wire.PingRequest{Padding: ping.Padding[overhead:]}
 }
 
+func getStreamCheckTimeout(distance time.Duration) time.Duration {
+	return min(max(timeoutDistanceCount*distance, minStreamCheckTimeout), maxStreamCheckTimeout)
+}
+
 // pathFaults is the result of checkPaths.
 type pathFaults struct{ areStreamsBlocked, areFullDatagramsLost bool }
 
 // CheckOwnStreams implements api.Operations.
 func (n *Node) CheckOwnStreams(done func(bool, error)) {
 	report := new(wire.NodeReport)
-	n.reportPathsWithin(joinStreamCheckTimeout, report, func() { done(report.AreStreamsBlocked, nil) })
+	// No report waits for this check, and the distances may not be measured yet.
+	n.reportPathsWithin(maxStreamCheckTimeout, report, func() { done(report.AreStreamsBlocked, nil) })
 }
 
 func (n *Node) reportPaths(report *wire.NodeReport, done func()) {
-	n.reportPathsWithin(streamCheckTimeout, report, done)
+	n.reportPathsWithin(minStreamCheckTimeout, report, done)
 }
 
 // reportPathsWithin checks the paths to all peers, and separately those to other zones, which each write needs. A zone with
@@ -66,6 +71,7 @@ func (n *Node) reportPathsWithin(timeout time.Duration, report *wire.NodeReport,
 
 // checkPaths probes one random selected peer after another, until a stream has opened and a full datagram has passed in
 // each direction. Both follow the answer to a small ping, so a peer that is down or slow counts as no fault.
+// Distant peers prolong timeout.
 func (n *Node) checkPaths(timeout time.Duration, isSelected func(wire.NodeID) bool, done func(pathFaults)) {
 	var peers []wire.NodeID
 	order := n.directory.Catalog.Roster.Order
@@ -78,6 +84,7 @@ func (n *Node) checkPaths(timeout time.Duration, isSelected func(wire.NodeID) bo
 		done(pathFaults{})
 		return
 	}
+	timeout = max(timeout, getStreamCheckTimeout(n.endpoint.RoundTrip.GetMaxDistance(peers[:min(len(peers), streamRoundTripCount)])))
 	var firstAnswerAt, lastAnswerAt, roundTripSum time.Duration
 	answerCount := 0
 	hasWaitedFor := func(roundTripCount int) bool {

@@ -135,8 +135,14 @@ func (s *reportService) collectReports(roster []wire.Node, needsProbe bool, done
 	for index, node := range roster {
 		nodes[index].Node = node
 	}
+	distance := s.endpoint.RoundTrip.GetFarthestDistance()
+	timeout := reportTimeout + distance
+	if needsProbe {
+		// Two peers are at most twice as far from each other as from this node.
+		timeout += getStreamCheckTimeout(2*distance) - minStreamCheckTimeout
+	}
 	s.endpoint.StartFanOut(&rpc.FanOut{
-		Nodes: wire.ListNodeIDs(roster), Request: &wire.NodeReportRequest{NeedsProbe: needsProbe}, Timeout: reportTimeout,
+		Nodes: wire.ListNodeIDs(roster), Request: &wire.NodeReportRequest{NeedsProbe: needsProbe}, Timeout: timeout,
 		AcceptReply: func(index int, reply wire.Value) bool {
 			nodes[index].Report, _ = reply.(*wire.NodeReport)
 			return true

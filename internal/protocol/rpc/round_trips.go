@@ -82,6 +82,9 @@ func (r *RoundTrips) HasDistantPeer() bool { return r.cluster.maximum > 0 }
 // GetTypicalDistance returns the distance that three quarters of the peers do not exceed.
 func (r *RoundTrips) GetTypicalDistance() time.Duration { return r.cluster.upperQuartile }
 
+// GetFarthestDistance returns the greatest distance of any measured peer. One slow peer can raise it.
+func (r *RoundTrips) GetFarthestDistance() time.Duration { return r.cluster.maximum }
+
 // GetBase returns the round trip without queueing at the typical distance.
 func (r *RoundTrips) GetBase() time.Duration { return r.Excess.GetBase() + r.GetTypicalDistance() }
 
