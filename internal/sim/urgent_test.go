@@ -26,6 +26,14 @@ func runUrgentRelocation(t *testing.T, blocksLeader bool) {
 	f.RunFor(time.Second)
 	blocked := f.getEntry(0).ValueHolders
 	if blocksLeader {
+		// The only copy is on the first root, so a quarter of the nodes hold all objects.
+		var holders []wire.NodeID
+		for key := range history.KeyIndex(keyCount) {
+			holders = append(holders, f.getEntry(key).ValueHolders...)
+		}
+		for !slices.Contains(holders, f.getLeader()) {
+			f.rotate(1)
+		}
 		blocked = []wire.NodeID{f.getLeader()}
 	}
 	var reachableKeys []history.KeyIndex
