@@ -445,12 +445,12 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A member that was down during two rotations never got the state | fixed | [install-and-precopy-cancel-each-other](bug-install-and-precopy-cancel-each-other.md) |
 | Intact disks refilled after a proposal had timed out | fixed | [intact-disks-refill](bug-intact-disks-refill.md) |
 | A rejected proposal dropped the receipts of other writes | fixed | [rejected-proposal-drops-receipts](bug-rejected-proposal-drops-receipts.md) |
-| A slow or distant link counted as blocked TCP | open, in whole or in part | [slow-link-counts-as-blocked-tcp](bug-slow-link-counts-as-blocked-tcp.md) |
+| A slow or distant link counted as blocked TCP | fixed | [slow-link-counts-as-blocked-tcp](bug-slow-link-counts-as-blocked-tcp.md) |
 | Scrapes sustained an outage after a partition | fixed | [scrapes-sustain-outage](bug-scrapes-sustain-outage.md) |
 | One stall near the capacity started a series of elections | fixed | [repeated-proposals-saturate-leader](bug-repeated-proposals-saturate-leader.md) |
 | A slow commit repeated each step of the write ID floor | fixed | [write-id-floor-step-repeated](bug-write-id-floor-step-repeated.md) |
 | A path that dropped full-size TCP segments counted as healthy | fixed | [large-packets-dropped](bug-large-packets-dropped.md) |
-| A distant member counts as inactive | open, in whole or in part | [distant-member-counts-as-inactive](bug-distant-member-counts-as-inactive.md) |
+| A distant member counts as inactive | fixed | [distant-member-counts-as-inactive](bug-distant-member-counts-as-inactive.md) |
 | The health check on a node warns behind a load balancer | open | [check-on-node-behind-balancer](bug-check-on-node-behind-balancer.md) |
 | A part of another file made the next import of a file need `--reimport` | fixed | [unrelated-import-blocks-next-import](bug-unrelated-import-blocks-next-import.md) |
 | A node that was cut off reported its shards as down | fixed | [hot-shard-relays](hot-shard-relays.md#what-failed) |

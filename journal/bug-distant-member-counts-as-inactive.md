@@ -6,6 +6,8 @@
 
 **Cause.** `findActiveMembers` waits for 6 times the node's timeout for a round trip, which is 90 ms while the samples come from near peers.
 
-**Open.** No fix was tried. A longer wait delays each status while a member is down, and changes which slow members `ok-to-stop` counts as active.
+**Fix.** A node [measures the distance of each peer](distance.md), and the wait grows by three times that of the farthest member. In one data center it is unchanged.
 
-**Tests.** `TestDistantMemberIsActive` is expected to fail. Its assertion holds with a round trip of 14 ms.
+**Limit.** A distance that grows while the cluster runs is learned from two requests to that peer and four pings. On an idle cluster that takes some tens of seconds.
+
+**Tests.** `TestDistantMemberIsActive`.

@@ -12,6 +12,7 @@ An open stream is no evidence, because it outlasts a new firewall rule, and its 
 
 **Cost.** Two TLS handshakes for each check. A fault that passes handshakes, which [now have 9 KiB of padding](bug-large-packets-dropped.md), but no data is not reported.
 
-**Open.** Above about 100 ms, 8 round trips exceed the 1 s of a report, so it misses a real block. That limit was about 170 ms. A longer timeout would delay each report while a zone is down.
+**Second fix.** Above about 100 ms, 8 round trips exceeded the 1 s of a check, so it missed a real block. A check now takes up to 12 times the [distance](distance.md) of its peers, and at most 4 s.
+The collector of the reports waits accordingly, so with zones 150 ms apart and a node down, `status --check` takes about 4 s instead of 1.5. Above about 330 ms a block is still missed.
 
-**Tests.** `TestSlowTransfersDoNotCountAsBlockedStreams`, `TestReportNamesTheNodeWhoseStreamsAreBlocked`, `TestConcurrentStreamProbesSucceed` and `TestStreamProbeFailsWithoutAListener`. `TestBlockOfStreamsIsReportedOnADistantLink` is expected to fail.
+**Tests.** `TestSlowTransfersDoNotCountAsBlockedStreams`, `TestReportNamesTheNodeWhoseStreamsAreBlocked`, `TestConcurrentStreamProbesSucceed`, `TestStreamProbeFailsWithoutAListener` and `TestBlockOfStreamsIsReportedOnADistantLink`.
