@@ -114,6 +114,8 @@ func TestLargeGroupElectsALeaderOnSlowDisksAfterAPowerLoss(t *testing.T) {
 		f.Crash(f.ListNodes()...)
 		f.SlowDown(slowdown.Slowdown{SyncDelay: 700 * time.Millisecond}, time.Hour, f.ListNodes()...)
 		f.Restart(f.ListNodes()...)
+		// A restart ends the freeze. A rotation on such disks can exceed the write's timeout, see journal/bug-rotation-exceeds-write-timeout.md.
+		f.SetLayoutFrozen(true)
 		before := f.GetCounters()
 		f.RunFor(40 * time.Second)
 		_, err := f.Attempt(0, f.NewPut(0, inlineSize))
