@@ -61,7 +61,7 @@ func (p readProfile) applySites(config *sim.Config) {
 
 type readMeasurement struct {
 	errorCount                                      int
-	median, p999                                    time.Duration
+	median, p90, p99, p999                          time.Duration
 	requestsPerRead, readRequestsPerRead, loadRatio float64
 	relayedShare                                    float64
 	// siteMedians is indexed by the coordinator's site.
@@ -70,8 +70,8 @@ type readMeasurement struct {
 }
 
 func (m readMeasurement) String() string {
-	return fmt.Sprintf("errors=%d p50=%.1fms p99.9=%.0fms requests=%.2f read_requests=%.2f load_ratio=%.2f relayed=%.2f site_p50=%v write_p50=%v write_p99=%v", m.errorCount,
-		m.median.Seconds()*1000, m.p999.Seconds()*1000, m.requestsPerRead, m.readRequestsPerRead, m.loadRatio, m.relayedShare,
+	return fmt.Sprintf("errors=%d p50=%.1fms p90=%.0fms p99=%.0fms p99.9=%.0fms requests=%.2f read_requests=%.2f load_ratio=%.2f relayed=%.2f site_p50=%v write_p50=%v write_p99=%v", m.errorCount,
+		m.median.Seconds()*1000, m.p90.Seconds()*1000, m.p99.Seconds()*1000, m.p999.Seconds()*1000, m.requestsPerRead, m.readRequestsPerRead, m.loadRatio, m.relayedShare,
 		m.siteMedians, m.writeMedian.Round(time.Millisecond), m.writeP99.Round(time.Millisecond))
 }
 
@@ -206,6 +206,7 @@ func (r *readRun) measureReads() (result readMeasurement) {
 	readCount := float64(len(r.latencies))
 	_, requestCount := getRequestCounts(0, r.profile.seconds)
 	result.errorCount, result.median = r.errorCount, getQuantile(r.latencies, 0.5)
+	result.p90, result.p99 = getQuantile(r.latencies, 0.9), getQuantile(r.latencies, 0.99)
 	result.requestsPerRead, result.readRequestsPerRead = float64(requestCount)/readCount, float64(r.countPeerReadRequests()-readRequestCount)/readCount
 	result.relayedShare = float64(r.GetCounters().RelayedReads-relayedCount) / readCount
 	for _, latencies := range r.siteLatencies {
