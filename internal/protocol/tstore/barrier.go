@@ -31,6 +31,8 @@ type barrier struct {
 	request *wire.BarrierRequest
 	tally   barrierTally
 	isAsked []bool
+	// siteMembers are left to readQueue.askSiteMembers in the first round.
+	siteMembers []int
 	// newest is the newest applied position in a reply, from newestMember. fetchTarget is its value at the last fetch.
 	newest, fetchTarget wire.Position
 	newestMember        int
@@ -86,7 +88,7 @@ func (b *barrier) runRound(round int) {
 	}
 	if round == 0 {
 		b.askMember(q.selfIndex)
-		b.askMembers(q.majority-1+q.selector.spareCount, false)
+		b.askFirstMembers(q.majority - 1 + q.selector.spareCount)
 		return
 	}
 	if round >= majorityCheckRound && !b.tally.hasMajority() {
@@ -122,18 +124,33 @@ func (b *barrier) askMembers(count int, includesAnswered bool) {
 }
 
 func (b *barrier) askMember(member int) {
-	if b.isAsked[member] = true; member == b.selfIndex {
+	if member == b.selfIndex {
+		b.isAsked[member] = true
 		b.addReply(member, b.queue.answerBarrier(b.request))
-		return
+	} else {
+		b.askMemberFor([]*barrier{b}, member)
 	}
-	b.queue.selector.recordRequest(member, b.tally.replies[b.selfIndex].RequestRate)
+}
+
+// askMemberFor sends the request of b to another member. Its reply counts for each of barriers, which must all have started.
+func (b *barrier) askMemberFor(barriers []*barrier, member int) {
+	q := b.queue
+	for _, waiting := range barriers {
+		waiting.isAsked[member] = true
+	}
+	q.selector.recordRequest(member, b.tally.replies[b.selfIndex].RequestRate)
 	b.race.Call(b.nodes[member], b.request, func(body wire.Value) {
-		b.queue.prober.recordReply(member)
-		if reply, isReply := body.(*wire.BarrierReply); isReply && !b.queue.divergence.detectDivergence(reply.Applied) {
-			b.queue.selector.recordReply(member, reply.RequestRate)
-			b.addReply(member, reply)
-		} else {
-			b.queue.selector.recordRefusal(member)
+		q.prober.recordReply(member)
+		reply, isReply := body.(*wire.BarrierReply)
+		if !isReply || q.divergence.detectDivergence(reply.Applied) {
+			q.selector.recordRefusal(member)
+			return
+		}
+		q.selector.recordReply(member, reply.RequestRate)
+		for _, waiting := range barriers {
+			if waiting.race.IsRunning() {
+				waiting.addReply(member, reply)
+			}
 		}
 	})
 }

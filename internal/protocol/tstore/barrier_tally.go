@@ -80,13 +80,17 @@ func (t *barrierTally) listUncoveredReplies(applied wire.Position) (uncovered []
 
 // coversMajority takes the result of listUncoveredReplies.
 func (t *barrierTally) coversMajority(uncovered []*wire.BarrierReply, reader Reader) bool {
+	return t.countCovered(uncovered, reader) >= t.majority
+}
+
+func (t *barrierTally) countCovered(uncovered []*wire.BarrierReply, reader Reader) int {
 	coveredCount := t.replyCount
 	for _, reply := range uncovered {
 		if _, isListed := slices.BinarySearch(reply.Keys, reader.Key); isListed || reply.AffectsAllKeys || reader.NeedsAllKeys {
 			coveredCount--
 		}
 	}
-	return coveredCount >= t.majority
+	return coveredCount
 }
 
 // inferCommit returns the newest entry that a majority has acknowledged in that entry's own term, or that a member has

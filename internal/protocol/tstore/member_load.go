@@ -67,6 +67,20 @@ func (s *memberSelector) getMajorityDistance() time.Duration {
 	return s.endpoint.RoundTrip.GetNthDistance(s.nodes, s.majority)
 }
 
+func (s *memberSelector) isDoubtful(member int) bool {
+	return s.loads[member].isRecovering || s.endpoint.IsSuspected(s.nodes[member])
+}
+
+// listSiteMembers returns the other members at this one's site that are neither suspected nor recovering.
+func (s *memberSelector) listSiteMembers() (members []int) {
+	for member, node := range s.nodes {
+		if member != s.selfIndex && s.endpoint.RoundTrip.GetMinDistance(node) == 0 && s.endpoint.RoundTrip.GetDistance(node) == 0 && !s.isDoubtful(member) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
 // orderMembers returns the other members that satisfy isEligible. Those within getMajorityDistance come first, by load,
 // and equal ones in ring order from this one. Those that are suspected, recovering or set in isAsked come last.
 func (s *memberSelector) orderMembers(isAsked []bool, isEligible func(member int) bool) []int {
@@ -75,7 +89,7 @@ func (s *memberSelector) orderMembers(isAsked []bool, isEligible func(member int
 	for offset := 1; offset < len(s.nodes); offset++ {
 		switch member := (s.selfIndex + offset) % len(s.nodes); {
 		case !isEligible(member):
-		case isAsked[member] || s.loads[member].isRecovering || s.endpoint.IsSuspected(s.nodes[member]):
+		case isAsked[member] || s.isDoubtful(member):
 			reserves = append(reserves, member)
 		default:
 			members = append(members, member)
