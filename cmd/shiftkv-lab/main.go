@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-press/shiftkv/internal/cli/data"
 	"github.com/jorvik-press/shiftkv/internal/contract/release"
 	"github.com/jorvik-press/shiftkv/internal/lab/labnode"
 )
@@ -32,7 +33,7 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newRunCommand(), newCheckCommand(), newSplitCommand(), newSummarizeCommand(),
-		newCheckPartitionCommand(), newMeasureCommand(), newCompareCommand(), newBenchCommand(), newNodeCommand())
+		newCheckPartitionCommand(), newMeasureCommand(), newCompareCommand(), newBenchCommand(), newNodeCommand(), newProductCommand())
 	err := root.Execute()
 	if code, hasCode := errors.AsType[exitCodeError](err); hasCode {
 		os.Exit(int(code))
@@ -41,6 +42,13 @@ func main() {
 		fmt.Fprintln(os.Stderr, "shiftkv-lab:", err)
 		os.Exit(exitError)
 	}
+}
+
+// newProductCommand lets a run use the command line of the same build as its nodes.
+func newProductCommand() *cobra.Command {
+	command := &cobra.Command{Use: "shiftkv", Hidden: true}
+	command.AddCommand(data.NewCommands()...)
+	return command
 }
 
 func newNodeCommand() *cobra.Command {

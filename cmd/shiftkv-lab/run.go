@@ -147,6 +147,7 @@ func buildOptions(ctx context.Context, scenarioPath string, flags runFlags) (opt
 	}
 	// This path stays valid, and names the same program, if the file is rebuilt during the run.
 	options.NodeCommand = []string{"/proc/self/exe", "node"}
+	options.StatusCommand = []string{"/proc/self/exe", "shiftkv", "status"}
 	if flags.hosts.isEmpty() {
 		options.Topology, options.StartTime = topology.NewSingleMachine(options.Scenario.NodeCount), time.Now()
 		return options, nil

@@ -32,6 +32,8 @@ type Event struct {
 	// WriteShare is the share of the writes that a FaultLoseWriteReplies affects.
 	WriteShare float64
 	Slowdown   slowdown.Slowdown
+	// Zone is the index of the zone of a FaultIsolateZone.
+	Zone int
 }
 
 // IsDiskFault reports whether the event empties or rolls back a disk. Such an event has exactly one node.
@@ -48,16 +50,21 @@ type planner struct {
 }
 
 // Build returns the events of s, sorted by Start. Apart from FaultKillAll, FaultKillMachine and FaultSlowMachine, events
-// that overlap in time have no node in common, so crashes add to the attacked nodes. FaultKillMachine kills
-// machineNodes, or acts like FaultKill if there are none.
+// that overlap in time have no node in common, so crashes add to the attacked nodes, and both add to a lost zone.
+// FaultKillMachine kills machineNodes, or acts like FaultKill if there are none.
 func Build(s scenario.Scenario, snapshot attacker.Snapshot, machineNodes []wire.NodeID) []Event {
 	p := planner{scenario: s, snapshot: snapshot, machineNodes: machineNodes, random: rand.New(rand.NewPCG(s.Seed, randomStream))}
+	for _, fault := range s.Faults {
+		if fault.IsZoneFault() {
+			p.addPeriodicFault(fault)
+		}
+	}
 	for _, attack := range s.Attacks {
 		p.addAttack(attack)
 	}
 	for _, fault := range s.Faults {
 		switch end := fault.GetEnd(s.Duration); {
-		case fault.Start >= end:
+		case fault.Start >= end || fault.IsZoneFault():
 		case fault.Kind == scenario.FaultRollingCrash:
 			p.addRollingCrash(fault)
 		case fault.Kind == scenario.FaultLoseWriteReplies:
@@ -131,6 +138,13 @@ func (p *planner) addPeriodicFault(fault scenario.Fault) {
 			event.Nodes = p.getAllNodes()
 		case scenario.FaultKillMachine:
 			event.Nodes = p.machineNodes
+		case scenario.FaultIsolateZone, scenario.FaultBlockZone:
+			event.Zone = p.scenario.FindZone(fault.Zone)
+			nodeZones := p.scenario.AssignZones()
+			event.Nodes = slices.DeleteFunc(p.getAllNodes(), func(id wire.NodeID) bool { return nodeZones[id] != event.Zone })
+			if fault.Kind == scenario.FaultBlockZone {
+				event.Kind, event.Mode, event.DropPercents = "", scenario.ModeBlock, slices.Repeat([]int{100}, len(event.Nodes))
+			}
 		}
 		if len(event.Nodes) > 0 {
 			p.events = append(p.events, event)

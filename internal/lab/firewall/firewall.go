@@ -40,7 +40,9 @@ type Firewall struct {
 	input      *nftables.Chain
 	output     *nftables.Chain
 	peerLoss   *nftables.Chain
-	sets       map[ruleKey]*nftables.Set
+	// zoneDelay follows all other chains, so that it queues no packet that they drop.
+	zoneIsolation, zoneDelay *nftables.Chain
+	sets                     map[ruleKey]*nftables.Set
 }
 
 // Open creates the table with no rules. It replaces a table that a killed run left behind.
@@ -56,16 +58,19 @@ func Open() (*Firewall, error) {
 	connection.AddTable(table)
 	connection.DelTable(table)
 	connection.AddTable(table)
-	addChain := func(name string, hook *nftables.ChainHook) *nftables.Chain {
+	addChain := func(name string, hook *nftables.ChainHook, priority *nftables.ChainPriority) *nftables.Chain {
 		return connection.AddChain(&nftables.Chain{
-			Table: table, Name: name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: nftables.ChainPriorityFilter,
+			Table: table, Name: name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: priority,
 		})
 	}
 	firewall := &Firewall{
 		connection: connection, table: table, sets: map[ruleKey]*nftables.Set{},
-		input:    addChain("input", nftables.ChainHookInput),
-		output:   addChain("output", nftables.ChainHookOutput),
-		peerLoss: addChain("peer_loss", nftables.ChainHookInput),
+		input:    addChain("input", nftables.ChainHookInput, nftables.ChainPriorityFilter),
+		output:   addChain("output", nftables.ChainHookOutput, nftables.ChainPriorityFilter),
+		peerLoss: addChain("peer_loss", nftables.ChainHookInput, nftables.ChainPriorityFilter),
+
+		zoneIsolation: addChain("zone_isolation", nftables.ChainHookInput, nftables.ChainPriorityFilter),
+		zoneDelay:     addChain("zone_delay", nftables.ChainHookInput, nftables.ChainPrioritySecurity),
 	}
 	if err := connection.Flush(); err != nil {
 		_ = connection.CloseLasting()

@@ -95,7 +95,7 @@ func canConnect(t *testing.T, source netip.Addr, destination netip.AddrPort) boo
 func TestEachModeDropsItsPackets(t *testing.T) {
 	firewall, layout := openFirewall(t), topology.NewSingleMachine(3)
 	victim, peer, other := layout.Nodes[0], layout.Nodes[1], layout.Nodes[2]
-	clientAddress := layout.GetClientAddresses()[0]
+	clientAddress := layout.GetClientAddresses()[0][0]
 	type reachability struct{ inbound, outbound, outboundStream, client, admin, others bool }
 	measureReachability := func() reachability {
 		return reachability{

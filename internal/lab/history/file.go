@@ -15,7 +15,7 @@ import (
 // A history file is fileHeader followed by records of recordSize bytes, in little-endian order:
 //
 //	0  Scheduled  8  Call  16  Return  24  Value  32  Version  40  ExpectedVersion  48  Key
-//	52 Kind  53 Condition  54 Outcome  55 Phase  56 WriteHandle  60 CRC-32C of the first 60 bytes
+//	52 Kind  53 Condition  54 Outcome  55 ClientZone and Phase, 4 bits each  56 WriteHandle  60 CRC-32C of the first 60 bytes
 //
 // The handle is zero for an operation that was recorded once. Otherwise a record replaces the earlier
 // record with the same handle.
@@ -36,7 +36,7 @@ func appendRecord(buffer []byte, operation Operation, handle WriteHandle) []byte
 		buffer = binary.LittleEndian.AppendUint64(buffer, field)
 	}
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(operation.Key))
-	buffer = append(buffer, byte(operation.Kind), byte(operation.Condition), byte(operation.Outcome), byte(operation.Phase))
+	buffer = append(buffer, byte(operation.Kind), byte(operation.Condition), byte(operation.Outcome), operation.ClientZone<<4|byte(operation.Phase))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(handle))
 	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], checksumTable))
 }
@@ -54,7 +54,8 @@ func decodeRecord(record *[recordSize]byte) (operation Operation, handle WriteHa
 		Kind:            Kind(record[52]),
 		Condition:       Condition(record[53]),
 		Outcome:         Outcome(record[54]),
-		Phase:           Phase(record[55]),
+		Phase:           Phase(record[55] & 0xf),
+		ClientZone:      record[55] >> 4,
 	}
 	isValid = order.Uint32(record[checksumOffset:]) == crc32.Checksum(record[:checksumOffset], checksumTable)
 	return operation, WriteHandle(order.Uint32(record[56:])), isValid

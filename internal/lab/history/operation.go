@@ -101,7 +101,7 @@ const (
 	PhaseCalibration
 )
 
-// Operation is one client operation, across all of its attempts and hedges. It occupies 56 bytes.
+// Operation is one client operation, across all of its attempts and hedges. It occupies 64 bytes.
 type Operation struct {
 	// Scheduled is the open-loop send time, from which latency is measured. Check does not use it.
 	Scheduled Time
@@ -121,6 +121,8 @@ type Operation struct {
 	Condition       Condition
 	Outcome         Outcome
 	Phase           Phase
+	// ClientZone is the index of the client's zone, below 16. It is 0 in a run without zones.
+	ClientZone uint8
 }
 
 // IsWrite reports whether the operation is a put or a delete.

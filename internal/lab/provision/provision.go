@@ -116,8 +116,12 @@ func (c Cluster) BuildGenesis() wire.Genesis {
 		Settings:     wire.Settings{EpochDuration: c.Scenario.Cluster.Epoch, RelocationPeriod: c.Scenario.Cluster.RelocationPeriod},
 	}
 	for _, node := range c.Topology.Nodes {
+		var zone string
+		if c.Topology.ZoneCount > 0 {
+			zone = c.Scenario.Zones[node.ZoneIndex].Name
+		}
 		genesis.Nodes = append(genesis.Nodes, wire.Node{
-			ID: node.ID, Address: node.Peer.String(), PublicURL: node.GetPublicURL(), Host: node.Peer.Addr().String(),
+			ID: node.ID, Zone: zone, Address: node.Peer.String(), PublicURL: node.GetPublicURL(), Host: node.Peer.Addr().String(),
 			PublicKeys: []wire.PublicKey{config.GetPublicKey(c.DerivePrivateKey(node.ID))},
 		})
 	}

@@ -37,6 +37,7 @@ func Evaluate(input Input) Report {
 	report.Traffic = e.traffic.summarize()
 	report.Load = e.load.summarize(&input, &schedule, e.traffic)
 	report.SlowReads = countSlowReads(&input, &schedule, e.load.nodes)
+	report.Zones, report.ZoneEvents = e.summarizeZones(), e.listZoneEvents()
 	report.Timeline = e.buildTimeline()
 	report.Gates = slices.Concat(e.evaluateSafetyGates(), report.Validity.applyToGates(e.evaluateAttackGates(), report.Traffic.AllReads))
 	for _, gate := range report.Gates {
@@ -44,7 +45,7 @@ func Evaluate(input Input) Report {
 			report.NotExercised = append(report.NotExercised, gate.ID)
 		}
 	}
-	timingGates := slices.Concat(e.evaluateControlGates(), e.evaluateBurstGates(), e.evaluateDeadlineGates())
+	timingGates := slices.Concat(e.evaluateControlGates(), e.evaluateBurstGates(), e.evaluateDeadlineGates(), e.evaluateZoneGates())
 	report.Gates = slices.Concat(report.Gates, report.Validity.applyToGates(timingGates, report.Traffic.AllReads), e.evaluateScenarioGates(), input.ExtraGates)
 	report.replaceNonFiniteValues()
 	e.decideStatus()

@@ -32,6 +32,11 @@ type Input struct {
 	MinTimelyReadShare     float64 `json:"min_timely_read_share,omitempty"`
 	MinTimelyColdReadShare float64 `json:"min_timely_cold_read_share,omitempty"`
 
+	// MaxMedianRoundTrips and MaxWriteStall, unless zero, are the gates of the Zones, as in scenario.Gates.
+	Zones               []Zone        `json:"zones,omitempty"`
+	MaxMedianRoundTrips float64       `json:"max_median_round_trips,omitempty"`
+	MaxWriteStall       time.Duration `json:"max_write_stall_ns,omitempty"`
+
 	// GeneratorLag is the greatest p99.9 of any generator's delay behind its schedule.
 	GeneratorLag time.Duration  `json:"generator_lag_ns,omitempty"`
 	Machines     []MachineUsage `json:"machines,omitempty"`
@@ -99,12 +104,13 @@ func (i Interval) Contains(instant history.Time) bool { return i.Start <= instan
 // FaultKind names a fault. A scenario may use other kinds than the constants; they are only plotted.
 type FaultKind string
 
-// The kinds of faults. The first four make a node count as blocked.
+// The kinds of faults. The first five make a node count as blocked.
 const (
 	FaultBlock        FaultKind = "block"
 	FaultBlockInbound FaultKind = "block_inbound"
 	FaultBlockPeers   FaultKind = "block_peers"
 	FaultFlood        FaultKind = "flood"
+	FaultIsolateZone  FaultKind = "isolate_zone"
 	FaultCrash        FaultKind = "crash"
 	FaultPause        FaultKind = "pause"
 	FaultWipe         FaultKind = "wipe"
@@ -117,6 +123,8 @@ const (
 type Fault struct {
 	Kind  FaultKind     `json:"kind"`
 	Nodes []wire.NodeID `json:"nodes"`
+	// Zone is the index in Input.Zones of a FaultIsolateZone.
+	Zone int `json:"zone,omitempty"`
 	Interval
 }
 

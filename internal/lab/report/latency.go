@@ -25,12 +25,15 @@ type measuredOperation struct {
 	isError, isMiss, isAttack bool
 }
 
-func measureOperation(operation *history.Operation, schedule *schedule) measuredOperation {
-	deadline := readDeadline
+func getDeadline(operation *history.Operation) time.Duration {
 	if operation.IsWrite() {
-		deadline = writeDeadline
+		return writeDeadline
 	}
-	scheduled := getScheduledTime(operation)
+	return readDeadline
+}
+
+func measureOperation(operation *history.Operation, schedule *schedule) measuredOperation {
+	deadline, scheduled := getDeadline(operation), getScheduledTime(operation)
 	measured := measuredOperation{
 		second:   schedule.getSecond(scheduled),
 		latency:  min(max(operation.Return.Sub(scheduled), time.Microsecond), maxLatency),

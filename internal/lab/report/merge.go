@@ -46,6 +46,7 @@ func (i *Input) mergeSettings(other Input) {
 	i.MinSuccessShare = max(i.MinSuccessShare, other.MinSuccessShare)
 	i.MinTimelyReadShare = max(i.MinTimelyReadShare, other.MinTimelyReadShare)
 	i.MinTimelyColdReadShare = max(i.MinTimelyColdReadShare, other.MinTimelyColdReadShare)
+	i.Zones, i.MaxMedianRoundTrips, i.MaxWriteStall = other.Zones, other.MaxMedianRoundTrips, other.MaxWriteStall
 	i.MaxResidentBytes = cmp.Or(i.MaxResidentBytes, other.MaxResidentBytes)
 	i.PreloadedKeyCount = max(i.PreloadedKeyCount, other.PreloadedKeyCount)
 	i.Epoch = max(i.Epoch, other.Epoch)

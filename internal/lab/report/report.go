@@ -50,6 +50,9 @@ type Report struct {
 	Load      Load           `json:"load"`
 	SlowReads []SlowReads    `json:"slow_reads"`
 
+	Zones      []ZoneSummary `json:"zones,omitempty"`
+	ZoneEvents []ZoneEvent   `json:"zone_events,omitempty"`
+
 	Measurements []Measurement `json:"measurements,omitempty"`
 
 	Start    history.Time `json:"start"`

@@ -61,7 +61,7 @@ type nodeSeries struct {
 const blockMargin = time.Second
 
 func (k FaultKind) isBlocking() bool {
-	return k == FaultBlock || k == FaultBlockInbound || k == FaultBlockPeers || k == FaultFlood
+	return k == FaultBlock || k == FaultBlockInbound || k == FaultBlockPeers || k == FaultFlood || k == FaultIsolateZone
 }
 
 // sortSamples orders the samples by node, and then by time.

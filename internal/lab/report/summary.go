@@ -22,6 +22,7 @@ func FormatSummary(report Report) string {
 	if violations := report.History.Violations; len(violations) > 0 {
 		fmt.Fprintf(&text, "%v\n", violations[0])
 	}
+	text.WriteString(formatZones(&report))
 	text.WriteString(formatMisses(&report))
 	fmt.Fprintln(&text, report.Validity)
 	fmt.Fprintln(&text, strings.ToUpper(formatStatus(report.Status)))

@@ -36,6 +36,8 @@ func collectKeyWrites(input *Input) map[history.KeyIndex]keyWrites {
 // trafficCounts holds the operations of a run by class and by second.
 type trafficCounts struct {
 	AllReads, WarmReads, ColdReads, PostCutoff, PreCutoff, Absent, AfterExposure, Writes *latencySeries
+	// Zones is empty in a run without zones.
+	Zones []zoneCounts
 	// FloodReads counts the attacker's reads that were answered, by second.
 	FloodReads []float64
 	// Goodput counts the legitimate reads and their retries that met their deadline, by the second of their answer.
@@ -55,7 +57,11 @@ type trafficCounts struct {
 }
 
 func (c *trafficCounts) listSeries() []**latencySeries {
-	return []**latencySeries{&c.AllReads, &c.WarmReads, &c.ColdReads, &c.PostCutoff, &c.PreCutoff, &c.Absent, &c.AfterExposure, &c.Writes}
+	series := []**latencySeries{&c.AllReads, &c.WarmReads, &c.ColdReads, &c.PostCutoff, &c.PreCutoff, &c.Absent, &c.AfterExposure, &c.Writes}
+	for index := range c.Zones {
+		series = append(series, &c.Zones[index].Reads, &c.Zones[index].Writes, &c.Zones[index].IsolatedReads)
+	}
+	return series
 }
 
 func countTraffic(input *Input, schedule *schedule) *trafficCounts {
@@ -63,7 +69,7 @@ func countTraffic(input *Input, schedule *schedule) *trafficCounts {
 		FloodReads: make([]float64, schedule.secondCount), Goodput: make([]float64, schedule.secondCount),
 		FineGoodput: make([]float64, schedule.secondCount*goodputBinsPerSecond),
 		Outcomes:    map[string]int{}, oldKeyMisses: map[history.KeyIndex]int{},
-		ShardMisses: missesByShard{}, hasMissedKey: map[history.KeyIndex]bool{},
+		ShardMisses: missesByShard{}, hasMissedKey: map[history.KeyIndex]bool{}, Zones: newZoneCounts(input, schedule),
 	}
 	for _, series := range counts.listSeries() {
 		*series = newLatencySeries(schedule.secondCount)
@@ -97,6 +103,9 @@ func isGoodput(operation *history.Operation, schedule *schedule) bool {
 }
 
 func (c *trafficCounts) addOperation(input *Input, operation *history.Operation, measured measuredOperation, writes keyWrites) {
+	if len(c.Zones) > 0 && !c.Zones[operation.ClientZone].addOperation(operation, measured) {
+		return
+	}
 	c.OperationCount++
 	if !measured.isError {
 		c.SuccessCount++

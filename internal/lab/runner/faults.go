@@ -132,7 +132,7 @@ func (r *runner) runProcessEvent(ctx context.Context, event faultplan.Event, nod
 		r.reportProblem(backupErr)
 		return
 	}
-	defer r.recordFault(processFaultKinds[event.Kind], nodes)()
+	defer r.recordFault(report.Fault{Kind: processFaultKinds[event.Kind], Nodes: nodes})()
 	applyToNodes(inject)
 	if event.IsDiskFault() {
 		r.reportProblem(r.processes[nodes[0]].ReplaceDisk(backupPath))

@@ -35,7 +35,7 @@ func (r *runner) recordFloodCounts() {
 	r.record.AddCount("flood requests without a response", int(r.floodSender.FailedCount.Load()))
 }
 
-// runNetworkEvents applies attacks and lost replies. At each start or end of an event it installs the whole
+// runNetworkEvents applies attacks, isolated zones and lost replies. At each start or end of an event it installs the whole
 // state at once, so a moving attack has no gap and no overlap.
 func (r *runner) runNetworkEvents(ctx context.Context, events []faultplan.Event, attackStart time.Time) {
 	var floods sync.WaitGroup
@@ -75,9 +75,9 @@ func (r *runner) runNetworkEvents(ctx context.Context, events []faultplan.Event,
 func (r *runner) startNetworkEvent(ctx context.Context, event faultplan.Event, floods *sync.WaitGroup) (stop func()) {
 	recordEnd := func() {}
 	if event.Mode == "" && r.Topology.MachineIndex == 0 {
-		recordEnd = r.recordFault(report.FaultKind(event.Kind), nil)
+		recordEnd = r.recordFault(report.Fault{Kind: report.FaultKind(event.Kind), Nodes: event.Nodes, Zone: event.Zone})
 	} else if nodes := r.selectLocalNodes(event.Nodes); len(nodes) > 0 {
-		recordEnd = r.recordFault(attackFaultKinds[event.Mode], nodes)
+		recordEnd = r.recordFault(report.Fault{Kind: attackFaultKinds[event.Mode], Nodes: nodes})
 	}
 	floodContext, stopFlood := context.WithCancel(ctx)
 	if r.floodSender != nil && event.Mode.IsFlood() {
@@ -93,14 +93,19 @@ func (r *runner) startNetworkEvent(ctx context.Context, event faultplan.Event, f
 
 func (r *runner) applyNetworkState(activeEvents []faultplan.Event) {
 	var blocks []firewall.Block
+	var isolatedZones []int
 	replyLossShare := 0.0
 	for _, event := range activeEvents {
 		replyLossShare = max(replyLossShare, event.WriteShare)
-		for index, id := range event.Nodes {
-			blocks = append(blocks, firewall.Block{Node: r.Topology.Nodes[id], Mode: event.Mode, DropPercent: event.DropPercents[index]})
+		for index, dropPercent := range event.DropPercents {
+			blocks = append(blocks, firewall.Block{Node: r.Topology.Nodes[event.Nodes[index]], Mode: event.Mode, DropPercent: dropPercent})
+		}
+		if event.Kind == scenario.FaultIsolateZone {
+			isolatedZones = append(isolatedZones, event.Zone)
 		}
 	}
-	if len(r.Scenario.Attacks) > 0 {
+	if len(r.Scenario.Attacks) > 0 || slices.ContainsFunc(r.Scenario.Faults, scenario.Fault.IsZoneFault) {
+		r.reportProblem(r.firewall.SetIsolatedZones(isolatedZones))
 		r.reportProblem(r.firewall.SetBlocks(blocks))
 	}
 	if r.generator != nil {

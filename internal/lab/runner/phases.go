@@ -159,6 +159,9 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 		record.Input.Attack = newInterval(attackStart, attackEnd)
 		record.Input.Recovery = newInterval(attackEnd, recoveryEnd)
 	})
+	if baselineStart := r.phaseEnd; s.Gates.HasHealthCheck && r.Topology.MachineIndex == 0 {
+		load.Go(func() { r.runHealthChecks(ctx, baselineStart, attackStart) })
+	}
 	r.phaseEnd = recoveryEnd
 	if r.generator != nil {
 		r.generator.SetAttackStart(attackStart)

@@ -94,7 +94,7 @@ func (a *probingAttack) blockNodes(ctx context.Context, chooseSet func(*probing.
 		return
 	}
 	if duration >= minRecordedBlock {
-		defer a.recordFault(report.FaultBlock, blocked)()
+		defer a.recordFault(report.Fault{Kind: report.FaultBlock, Nodes: blocked})()
 	}
 	a.applyBlocks(blocked)
 	for slot := start; slot.Before(start.Add(duration)) && timing.SleepUntil(ctx, slot); slot = slot.Add(probing.SlotDuration) {

@@ -20,7 +20,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
-	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const clockMeasurementInterval = 5 * time.Second
@@ -99,6 +98,7 @@ func (r *runner) newRecord(runID string) recording.Record {
 			MinTimelyReadShare: s.Gates.MinTimelyReadShare, MinTimelyColdReadShare: s.Gates.MinTimelyColdReadShare,
 			PreloadedKeyCount: s.Keys.GetPregeneratedCount(), IgnoresUntargetedReads: s.Gates.IgnoresUntargetedReads,
 			WriteTimeout: s.Workload.WriteTimeout,
+			Zones:        describeZones(s), MaxMedianRoundTrips: s.Gates.MaxMedianRoundTrips, MaxWriteStall: s.Gates.MaxWriteStall,
 			Parameters: map[string]string{
 				"peer_loss_percent": strconv.Itoa(s.Network.PeerLossPercent),
 				"client_round_trip": s.Network.ClientRoundTrip.String(),
@@ -137,12 +137,12 @@ func (r *runner) recordPowerLoss(record *recording.Record) {
 }
 
 // recordFault records the start of a fault, and returns the function that records its end.
-func (r *runner) recordFault(kind report.FaultKind, nodes []wire.NodeID) (recordEnd func()) {
+func (r *runner) recordFault(fault report.Fault) (recordEnd func()) {
+	fault.Start = timing.GetHistoryTime()
 	var index int
 	r.record.AccessRecord(func(record *recording.Record) {
 		index = len(record.Input.Faults)
-		record.Input.Faults = append(record.Input.Faults,
-			report.Fault{Kind: kind, Nodes: nodes, Interval: report.Interval{Start: timing.GetHistoryTime()}})
+		record.Input.Faults = append(record.Input.Faults, fault)
 	})
 	return func() {
 		r.record.AccessRecord(func(record *recording.Record) { record.Input.Faults[index].End = timing.GetHistoryTime() })

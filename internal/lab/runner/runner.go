@@ -41,7 +41,9 @@ type Options struct {
 	DataDirectory string
 	// NodeCommand runs labnode.Run, given the paths of labnode.Options as further arguments.
 	NodeCommand []string
-	Progress    io.Writer
+	// StatusCommand runs "shiftkv status", given its flags as further arguments.
+	StatusCommand []string
+	Progress      io.Writer
 	// Exchange is nil on one machine. Otherwise the run stops once its figures make it invalid, unless AllowsInvalidRun is set.
 	Exchange         *exchange.Exchange
 	AllowsInvalidRun bool
@@ -86,6 +88,10 @@ func Run(parent context.Context, options Options) (err error) {
 	if options.Scenario.Probing != nil && options.Topology.IsMultiMachine() {
 		return errors.New("a scenario with probing needs a single machine, because its blocked sets are not known in advance")
 	}
+	if len(options.Scenario.Zones) > 0 && options.Topology.IsMultiMachine() {
+		return errors.New("a scenario with zones needs a single machine, because each zone has its own loopback addresses")
+	}
+	options.Topology = options.Topology.AssignZones(options.Scenario.AssignZones())
 	if options.Scenario.Cluster.UsesTLS {
 		options.Topology = options.Topology.EnableTLS()
 	}
@@ -106,7 +112,8 @@ func Run(parent context.Context, options Options) (err error) {
 		}
 	}()
 	for _, setUp := range []func(context.Context) error{
-		r.openRecord, r.startValidityMonitor, r.createCluster, r.configureClientTLS, r.openFirewall, r.createGenerator, r.startClockMeasurement, r.startNodes, r.startScrapes,
+		r.openRecord, r.startValidityMonitor, r.createCluster, r.configureClientTLS, r.openFirewall, r.startZoneDelays,
+		r.createGenerator, r.startClockMeasurement, r.startNodes, r.startScrapes,
 	} {
 		if err := setUp(ctx); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
@@ -186,7 +193,7 @@ func (r *runner) configureClientTLS(context.Context) (err error) {
 }
 
 func (r *runner) openFirewall(context.Context) (err error) {
-	if len(r.Scenario.Attacks) == 0 && r.Scenario.Probing == nil && r.Scenario.Network.PeerLossPercent == 0 {
+	if len(r.Scenario.Attacks) == 0 && r.Scenario.Probing == nil && r.Scenario.Network.PeerLossPercent == 0 && len(r.Scenario.Zones) == 0 {
 		return nil
 	}
 	if r.firewall, err = firewall.Open(); err == nil {

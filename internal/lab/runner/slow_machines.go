@@ -18,7 +18,7 @@ import (
 func (r *runner) runSlowdown(ctx context.Context, fault slowdown.Slowdown, nodes []wire.NodeID, end time.Time) {
 	ctx, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
-	defer r.recordFault(report.FaultSlowMachine, nodes)()
+	defer r.recordFault(report.Fault{Kind: report.FaultSlowMachine, Nodes: nodes})()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	for _, id := range nodes {

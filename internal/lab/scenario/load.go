@@ -91,6 +91,9 @@ func getDefaults() Scenario {
 
 func (s *Scenario) applyDependentDefaults() {
 	s.Schedule.Rotation = cmp.Or(s.Schedule.Rotation, 2*s.Cluster.Epoch+10*time.Second)
+	for index := range s.Zones {
+		s.Zones[index].Weight = cmp.Or(s.Zones[index].Weight, 1)
+	}
 	for index := range s.Attacks {
 		attack := &s.Attacks[index]
 		attack.Mode = cmp.Or(attack.Mode, ModeBlock)

@@ -18,6 +18,7 @@ type Scenario struct {
 	Duration time.Duration `yaml:"duration"`
 	Cluster  Cluster       `yaml:"cluster"`
 	Network  Network       `yaml:"network"`
+	Zones    []Zone        `yaml:"zones"`
 	Schedule Schedule      `yaml:"schedule"`
 	Keys     Keys          `yaml:"keys"`
 	Workload Workload      `yaml:"workload"`
@@ -282,7 +283,7 @@ type Probing struct {
 // GetNodeCount returns the number of blocked nodes in a cluster of clusterSize nodes.
 func (p Probing) GetNodeCount(clusterSize int) int { return scaleShare(p.Share, clusterSize) }
 
-// FaultKind names a fault of processes, disks or replies.
+// FaultKind names a fault of processes, disks, replies or zones.
 type FaultKind string
 
 // The fault kinds.
@@ -296,6 +297,8 @@ const (
 	FaultKillMachine      FaultKind = "kill_machine"
 	FaultLoseWriteReplies FaultKind = "lose_write_replies"
 	FaultSlowMachine      FaultKind = "slow_machine"
+	FaultIsolateZone      FaultKind = "isolate_zone"
+	FaultBlockZone        FaultKind = "block_zone"
 )
 
 // Fault happens at the start of its window, and again every Period within it.
@@ -304,6 +307,8 @@ type Fault struct {
 	Kind   FaultKind `yaml:"kind"`
 	// Share is the share of the nodes, or of the writes for FaultLoseWriteReplies.
 	Share float64 `yaml:"share"`
+	// Zone is the name of the zone that a FaultIsolateZone cuts off with its clients, or whose nodes a FaultBlockZone blocks.
+	Zone string `yaml:"zone"`
 	// Period is zero for a fault that happens once.
 	Period   time.Duration `yaml:"period"`
 	Downtime time.Duration `yaml:"downtime"`
@@ -312,6 +317,9 @@ type Fault struct {
 	// Slowdown is zero unless Kind is FaultSlowMachine.
 	slowdown.Slowdown `yaml:",inline"`
 }
+
+// IsZoneFault reports whether the fault affects all nodes of Zone.
+func (f Fault) IsZoneFault() bool { return f.Kind == FaultIsolateZone || f.Kind == FaultBlockZone }
 
 // GetNodeCount returns Share of clusterSize, rounded down, but at least 1.
 func (f Fault) GetNodeCount(clusterSize int) int { return max(1, scaleShare(f.Share, clusterSize)) }
@@ -324,6 +332,12 @@ type Gates struct {
 	// These are the least shares of all reads, and of the cold reads, that must meet their deadline.
 	MinTimelyReadShare     float64 `yaml:"min_timely_read_share"`
 	MinTimelyColdReadShare float64 `yaml:"min_timely_cold_read_share"`
+	// MaxMedianRoundTrips limits each zone's median read, in round trips to its nearest majority. The client's own is added.
+	MaxMedianRoundTrips float64 `yaml:"max_median_round_trips"`
+	// MaxWriteStall limits the latency of every write from the first FaultIsolateZone on.
+	MaxWriteStall time.Duration `yaml:"max_write_stall"`
+	// HasHealthCheck requires that "shiftkv status --check" succeeds during the baseline.
+	HasHealthCheck bool `yaml:"health_check"`
 	// IgnoresUntargetedReads is set only by BuildControl.
 	IgnoresUntargetedReads bool `yaml:"-"`
 }

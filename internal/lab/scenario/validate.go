@@ -44,6 +44,7 @@ func validate(s *Scenario, root *yaml.Node) error {
 	v.enter("cluster").validateCluster(s.Cluster)
 	requireRange(v, "network.peer_loss_percent", s.Network.PeerLossPercent, 0, 99)
 	v.requireDuration("network.client_round_trip", s.Network.ClientRoundTrip, 0)
+	v.validateZones(s)
 	v.enter("schedule").validateSchedule(s.Schedule)
 	v.enter("keys").validateKeys(s.Keys)
 	v.enter("workload").validateWorkload(s.Workload)
@@ -58,6 +59,7 @@ func validate(s *Scenario, root *yaml.Node) error {
 	if s.Probing != nil {
 		v.enter("probing").validateProbing(*s.Probing, s.NodeCount)
 		v.require(len(s.Attacks) == 0, "attacks", "not empty", "no attack in a scenario with probing")
+		v.require(!slices.ContainsFunc(s.Faults, Fault.IsZoneFault), "faults", "a list with a fault of a zone", "no such fault in a scenario with probing")
 	}
 	v.require(!s.HasStolenSecrets || s.NodeCount >= 3, "stolen_secrets", true,
 		"false with fewer than 3 nodes, because the positive control kills one")
@@ -67,6 +69,7 @@ func validate(s *Scenario, root *yaml.Node) error {
 	v.requireShare("gates.min_success_share", s.Gates.MinSuccessShare)
 	v.requireShare("gates.min_timely_read_share", s.Gates.MinTimelyReadShare)
 	v.requireShare("gates.min_timely_cold_read_share", s.Gates.MinTimelyColdReadShare)
+	v.require(!s.Gates.HasHealthCheck || !s.Cluster.UsesTLS, "gates.health_check", true, "false with cluster.tls, whose certificate names no node")
 	v.require(!s.Cluster.IsLayoutFrozen || len(s.Faults) == 0, "cluster.frozen_layout", true,
 		"false in a scenario with faults, because a restarted node would not be frozen")
 	v.require(!s.Cluster.IsLayoutFrozen || !s.Schedule.WaitForExposure, "schedule.wait_for_exposure", true,
@@ -190,7 +193,7 @@ func (v validator) validateProbing(settings Probing, nodeCount int) {
 func (v validator) validateFault(fault Fault) {
 	v.validateWindow(fault.Window)
 	requireOneOf(v, "kind", fault.Kind,
-		FaultRollingCrash, FaultKill, FaultPause, FaultWipe, FaultOldDisk, FaultKillAll, FaultKillMachine, FaultLoseWriteReplies, FaultSlowMachine)
+		FaultRollingCrash, FaultKill, FaultPause, FaultWipe, FaultOldDisk, FaultKillAll, FaultKillMachine, FaultLoseWriteReplies, FaultSlowMachine, FaultIsolateZone, FaultBlockZone)
 	v.requireShare("share", fault.Share)
 	switch fault.Kind {
 	case FaultLoseWriteReplies:

@@ -34,6 +34,9 @@ const (
 	attackerNetwork
 )
 
+// zoneShift is the position, in the second byte, of the zone index plus 1. An address without a zone has 0 there.
+const zoneShift = 4
+
 // sourceAddressCount is the number of loopback addresses of the clients, and of the attacker.
 const sourceAddressCount = 4096
 
@@ -41,9 +44,11 @@ const sourceAddressCount = 4096
 type Node struct {
 	ID           wire.NodeID
 	MachineIndex int
-	Public       netip.AddrPort
-	Peer         netip.AddrPort
-	Admin        netip.AddrPort
+	// ZoneIndex is 0 in a run without zones.
+	ZoneIndex int
+	Public    netip.AddrPort
+	Peer      netip.AddrPort
+	Admin     netip.AddrPort
 	// UnixGroupID identifies the outbound TCP connections of a node that shares its IP address with other
 	// nodes. It is zero for a node that has its own address.
 	UnixGroupID uint32
@@ -66,6 +71,8 @@ func (n Node) GetAdminURL() string { return "http://" + n.Admin.String() }
 type Topology struct {
 	// Nodes is indexed by node ID.
 	Nodes []Node
+	// ZoneCount is 0 in a run without zones.
+	ZoneCount int
 	// Machines is empty for a run on one machine.
 	Machines     []netip.Addr
 	MachineIndex int
@@ -167,6 +174,25 @@ func (t Topology) EnableTLS() Topology {
 	return t
 }
 
+// AssignZones returns a copy of a single machine's topology in which each node has an address in its zone.
+// nodeZones is indexed by node ID, and includes every zone.
+func (t Topology) AssignZones(nodeZones []int) Topology {
+	t.Nodes = slices.Clone(t.Nodes)
+	for index, zone := range nodeZones {
+		node, address := &t.Nodes[index], getLoopbackAddress(getZoneBits(zone)|nodeNetwork, index)
+		node.ZoneIndex, node.Public, node.Peer = zone, netip.AddrPortFrom(address, node.Public.Port()), netip.AddrPortFrom(address, node.Peer.Port())
+		t.ZoneCount = max(t.ZoneCount, zone+1)
+	}
+	return t
+}
+
+// GetZonePrefix returns the addresses of a zone's nodes and clients.
+func GetZonePrefix(zone int) netip.Prefix {
+	return netip.PrefixFrom(netip.AddrFrom4([4]byte{127, getZoneBits(zone)}), 16-zoneShift)
+}
+
+func getZoneBits(zone int) byte { return byte(zone+1) << zoneShift }
+
 // IsMultiMachine reports whether the run has a machine list and a fixed schedule.
 func (t Topology) IsMultiMachine() bool { return len(t.Machines) > 0 }
 
@@ -205,11 +231,20 @@ func (t Topology) GetPublicURLs() []string {
 	return urls
 }
 
-// GetClientAddresses returns the source addresses of legitimate clients. It is empty on several machines,
-// where the kernel chooses the address.
-func (t Topology) GetClientAddresses() []netip.Addr { return t.getSourceAddresses(clientNetwork) }
+// GetClientAddresses returns the source addresses of the legitimate clients of each zone, or one list in a run without
+// zones. That is empty on several machines, where the kernel chooses the address.
+func (t Topology) GetClientAddresses() [][]netip.Addr {
+	if t.ZoneCount == 0 {
+		return [][]netip.Addr{t.getSourceAddresses(clientNetwork)}
+	}
+	addresses := make([][]netip.Addr, t.ZoneCount)
+	for zone := range addresses {
+		addresses[zone] = t.getSourceAddresses(getZoneBits(zone) | clientNetwork)
+	}
+	return addresses
+}
 
-// GetAttackerAddresses is GetClientAddresses for the attacker's reads.
+// GetAttackerAddresses returns the source addresses of the attacker's reads, which are in no zone.
 func (t Topology) GetAttackerAddresses() []netip.Addr { return t.getSourceAddresses(attackerNetwork) }
 
 // GetAttackerPrefix returns the leading bytes that all of the attacker's addresses have in common.

@@ -19,23 +19,26 @@ const (
 )
 
 // appFactory creates reader apps, which share no window, budget or suspicion.
-type appFactory struct{ template client.Config }
+type appFactory struct {
+	template client.Config
+	zone     uint8
+}
 
 // newAppFactory requires endpoints that newWriterClients has accepted. Every app has the whole list, and never refreshes it.
-func newAppFactory(template client.Config) appFactory {
+func newAppFactory(template client.Config, zone uint8) appFactory {
 	list, err := client.NewEndpointList(template.ClusterID, template.Endpoints)
 	if err != nil {
 		panic(err)
 	}
 	template.EndpointList, template.Endpoints, template.DisableEndpointRefresh = list, nil, true
-	return appFactory{template}
+	return appFactory{template, zone}
 }
 
-func (f appFactory) createApp() *client.Client { return mustCreateClient(f.template) }
+func (f appFactory) createApp() zonedClient { return zonedClient{mustCreateClient(f.template), f.zone} }
 
-// createApps returns the part of the long-lived apps that belongs to the generator of config.
+// createApps returns the part of the long-lived apps that belongs to one zone of the generator of config.
 func (f appFactory) createApps(config Config) clientSet {
-	apps := make(clientSet, max(appsPerNode*len(config.Endpoints)/config.Count, retryingAppPeriod))
+	apps := make(clientSet, max(appsPerNode*len(config.Endpoints)/config.Count/config.getZoneCount(), retryingAppPeriod))
 	for index := range apps {
 		apps[index] = f.createApp()
 	}
@@ -43,15 +46,15 @@ func (f appFactory) createApps(config Config) clientSet {
 }
 
 // createPooledApps returns apps that send plain HTTP to pool, which adds TLS if the nodes need it.
-func createPooledApps(config Config, pool *dialing.Pool) clientSet {
+func createPooledApps(config Config, pool *dialing.Pool, zone uint8) clientSet {
 	plainEndpoints := make([]string, len(config.Endpoints))
 	for index, endpoint := range config.Endpoints {
 		plainEndpoints[index] = strings.Replace(endpoint, "https://", "http://", 1)
 	}
-	return newAppFactory(client.Config{ClusterID: config.ClusterID, Endpoints: plainEndpoints, DialContext: pool.DialContext}).createApps(config)
+	return newAppFactory(client.Config{ClusterID: config.ClusterID, Endpoints: plainEndpoints, DialContext: pool.DialContext}, zone).createApps(config)
 }
 
-// readerApps holds the legitimate readers of one generator.
+// readerApps holds the legitimate readers of one generator in one zone.
 type readerApps struct {
 	dialer *dialing.Dialer
 	pool   *dialing.Pool
@@ -60,14 +63,14 @@ type readerApps struct {
 	pooled, reconnecting clientSet
 }
 
-func newReaderApps(config Config) *readerApps {
-	dialer := config.newDialer(config.ClientAddresses)
+func newReaderApps(config Config, zone int) *readerApps {
+	dialer := config.newZoneDialer(zone)
 	apps := &readerApps{
-		dialer: dialer, pool: dialing.NewPool(dialer, len(config.Endpoints)),
+		dialer: dialer, pool: dialing.NewPool(dialer, len(config.Endpoints)*config.getZoneCount()),
 		unpooled: newAppFactory(client.Config{
 			ClusterID: config.ClusterID, Endpoints: config.Endpoints, TLSConfig: config.TLSConfig,
 			DialContext: dialer.DialContext, DisableKeepAlives: true,
-		}),
+		}, uint8(zone)),
 	}
 	apps.replaceApps(config)
 	return apps
@@ -77,7 +80,7 @@ func newReaderApps(config Config) *readerApps {
 func (a *readerApps) replaceApps(config Config) {
 	a.pooled.close()
 	a.reconnecting.close()
-	a.pooled = createPooledApps(config, a.pool)
+	a.pooled = createPooledApps(config, a.pool, a.unpooled.zone)
 	if config.Scenario.Workload.NewConnectionShare > 0 {
 		a.reconnecting = a.unpooled.createApps(config)
 	}
@@ -94,29 +97,34 @@ type appRead struct {
 	key       history.KeyIndex
 	scheduled time.Time
 	phase     history.Phase
-	// app is nil for a cold read.
-	app        *client.Client
+	// app has no Client for a cold read.
+	app        zonedClient
 	isRetrying bool
 }
 
+func (g *Generator) pickReaders(random *rand.Rand) *readerApps {
+	return g.readers[random.IntN(len(g.readers))]
+}
+
 func (g *Generator) drawAppRead(random *rand.Rand, scheduled time.Time) appRead {
-	appIndex := random.IntN(len(g.readers.pooled))
+	readers := g.pickReaders(random)
+	appIndex := random.IntN(len(readers.pooled))
 	read := appRead{key: g.drawReadKey(random, scheduled), scheduled: scheduled, phase: history.PhaseLoad, isRetrying: appIndex%retryingAppPeriod == 0}
 	switch {
 	case random.Float64() < g.workload.ColdClientShare:
-		read.phase = history.PhaseColdLoad
+		read.phase, read.app.zone = history.PhaseColdLoad, readers.unpooled.zone
 	case random.Float64() < g.workload.NewConnectionShare:
-		read.app = g.readers.reconnecting[appIndex]
+		read.app = readers.reconnecting[appIndex]
 	default:
-		read.app = g.readers.pooled[appIndex]
+		read.app = readers.pooled[appIndex]
 	}
 	return read
 }
 
 // sendAppRead returns the error of the first call. A retry is another operation, so it cannot undo a miss.
 func (g *Generator) sendAppRead(ctx context.Context, read appRead) error {
-	if read.app == nil {
-		read.app = g.readers.unpooled.createApp()
+	if read.app.Client == nil {
+		read.app = g.readers[read.app.zone].unpooled.createApp()
 		defer read.app.Close()
 	}
 	err := g.readKey(ctx, read.app, read.key, read.phase, read.scheduled)

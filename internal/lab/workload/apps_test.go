@@ -19,7 +19,7 @@ func TestPooledAppsReturnTheirConnectionAfterEachRead(t *testing.T) {
 	defer server.Close()
 	generator, _ := createGenerator(t, "{}", server.URL)
 	sourceAddresses := map[string]bool{}
-	for _, app := range generator.readers.pooled {
+	for _, app := range generator.readers[0].pooled {
 		item, err := app.Get(t.Context(), "key")
 		if err != nil {
 			t.Fatal(err)

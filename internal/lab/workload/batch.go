@@ -103,7 +103,7 @@ func (g *Generator) RunSweep(ctx context.Context, start, end time.Time) (sentCou
 		if !timing.SleepUntil(ctx, scheduled) {
 			break
 		}
-		reader := g.readers.pooled.pickClient(random)
+		reader := g.pickReaders(random).pooled.pickClient(random)
 		requests.Go(func() { _ = g.readKey(context.WithoutCancel(ctx), reader, keys[index], history.PhaseSweep, scheduled) })
 		sentCount++
 	}
@@ -145,6 +145,6 @@ func (g *Generator) ReadFinalState(ctx context.Context) error {
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
 	return g.runBatch(ctx, len(keys), func(index int, random *rand.Rand) error {
-		return g.readKey(ctx, g.readers.pooled.pickClient(random), keys[index], history.PhaseFinalRead, time.Now())
+		return g.readKey(ctx, g.pickReaders(random).pooled.pickClient(random), keys[index], history.PhaseFinalRead, time.Now())
 	})
 }

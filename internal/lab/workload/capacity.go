@@ -39,7 +39,9 @@ func (g *Generator) MeasureCapacity(ctx context.Context, observeTrial func(Trial
 		if observeTrial(trial); trial.HasMiss {
 			timing.SleepUntil(ctx, time.Now().Add(trialRecoveryTime))
 			// Their retry budgets are spent, which would fail the next trials and weaken the bursts.
-			g.readers.replaceApps(g.config)
+			for _, readers := range g.readers {
+				readers.replaceApps(g.config)
+			}
 		}
 		return trial, ctx.Err()
 	})

@@ -17,10 +17,16 @@ const (
 	maxWriterCount         = 64
 )
 
-// clientSet holds interchangeable clients.
-type clientSet []*client.Client
+// zonedClient is a client whose connections come from the addresses of one zone.
+type zonedClient struct {
+	*client.Client
+	zone uint8
+}
 
-func (s clientSet) pickClient(random *rand.Rand) *client.Client { return s[random.IntN(len(s))] }
+// clientSet holds interchangeable clients.
+type clientSet []zonedClient
+
+func (s clientSet) pickClient(random *rand.Rand) zonedClient { return s[random.IntN(len(s))] }
 
 func (s clientSet) close() {
 	for _, member := range s {
@@ -41,9 +47,19 @@ func (c Config) newDialer(sourceAddresses []netip.Addr) *dialing.Dialer {
 	return &dialing.Dialer{SourceAddresses: sourceAddresses, RoundTrip: c.Scenario.Network.ClientRoundTrip, TLSConfig: c.TLSConfig}
 }
 
+// getZoneCount returns 1 in a run without zones.
+func (c Config) getZoneCount() int { return max(len(c.ClientAddresses), 1) }
+
+func (c Config) newZoneDialer(zone int) *dialing.Dialer {
+	if len(c.ClientAddresses) == 0 {
+		return c.newDialer(nil)
+	}
+	return c.newDialer(c.ClientAddresses[zone])
+}
+
 // buildWriterConfig describes a client with the token, which loses replyLossShare of its replies.
-func (c Config) buildWriterConfig(endpoints []string, replyLossShare float64) client.Config {
-	dialer := c.newDialer(c.ClientAddresses)
+func (c Config) buildWriterConfig(endpoints []string, zone int, replyLossShare float64) client.Config {
+	dialer := c.newZoneDialer(zone)
 	return client.Config{
 		ClusterID: c.ClusterID, Endpoints: endpoints, Token: c.Token, AllowPlaintextTokens: true, TLSConfig: c.TLSConfig,
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -59,18 +75,24 @@ func (c Config) buildWriterConfig(endpoints []string, replyLossShare float64) cl
 // writerClients holds the clients of one generator that have the token.
 type writerClients struct {
 	reliable clientSet
-	// losingSomeReplies loses each reply with probability 1/2, and losingAllReplies never receives one.
-	losingSomeReplies, losingAllReplies *client.Client
+	// losingSomeReplies loses each reply with probability 1/2, and losingAllReplies never receives one. Both are in zone 0.
+	losingSomeReplies, losingAllReplies zonedClient
 }
 
 func newWriterClients(config Config) (*writerClients, error) {
-	losingAllReplies, err := client.New(config.buildWriterConfig(config.Endpoints, 1))
+	losingAllReplies, err := client.New(config.buildWriterConfig(config.Endpoints, 0, 1))
 	if err != nil {
 		return nil, err
 	}
-	writers := &writerClients{losingAllReplies: losingAllReplies, losingSomeReplies: mustCreateClient(config.buildWriterConfig(config.Endpoints, 0.5))}
-	for range min(max(writerConnectionBudget/len(config.Endpoints), 1), maxWriterCount) {
-		writers.reliable = append(writers.reliable, mustCreateClient(config.buildWriterConfig(config.Endpoints, 0)))
+	writers := &writerClients{
+		losingAllReplies:  zonedClient{Client: losingAllReplies},
+		losingSomeReplies: zonedClient{Client: mustCreateClient(config.buildWriterConfig(config.Endpoints, 0, 0.5))},
+	}
+	writerCount := min(writerConnectionBudget/len(config.Endpoints), maxWriterCount)
+	for range max(writerCount/config.getZoneCount(), 1) {
+		for zone := range config.getZoneCount() {
+			writers.reliable = append(writers.reliable, zonedClient{mustCreateClient(config.buildWriterConfig(config.Endpoints, zone, 0)), uint8(zone)})
+		}
 	}
 	return writers, nil
 }

@@ -39,7 +39,9 @@ type Config struct {
 	// TLSConfig is nil if the nodes serve plain HTTP.
 	TLSConfig *tls.Config
 	// Each connection comes from a random one of these addresses, or from the default if there are none.
-	ClientAddresses, AttackerAddresses []netip.Addr
+	// ClientAddresses has a list for each zone.
+	ClientAddresses   [][]netip.Addr
+	AttackerAddresses []netip.Addr
 	// This generator is number Index of Count. RestartCount counts its earlier processes in this run.
 	Index, Count, RestartCount int
 	Recorder                   *history.Recorder
@@ -53,9 +55,10 @@ type Generator struct {
 	workload scenario.Workload
 	keys     keyspace.Keyspace
 	ranking  keyspace.Zipf
-	readers  *readerApps
-	writers  *writerClients
-	lag      lagHistogram
+	// readers is indexed by zone.
+	readers []*readerApps
+	writers *writerClients
+	lag     lagHistogram
 
 	// attackStart is nil until it is known.
 	attackStart    atomic.Pointer[time.Time]
@@ -82,11 +85,14 @@ func NewGenerator(config Config) (*Generator, error) {
 	}
 	s := config.Scenario
 	g := &Generator{
-		config: config, workload: s.Workload, readers: newReaderApps(config), writers: writers,
+		config: config, workload: s.Workload, writers: writers,
 		keys:          keyspace.Keyspace{Seed: s.Seed, PreloadedCount: s.Keys.Count},
 		ranking:       keyspace.NewZipf(s.Keys.Count, s.Workload.ZipfExponent),
 		knownVersions: make([]atomic.Uint64, min(s.Keys.Count+1, knownVersionCount)),
 		writtenKeys:   map[history.KeyIndex]struct{}{},
+	}
+	for zone := range config.getZoneCount() {
+		g.readers = append(g.readers, newReaderApps(config, zone))
 	}
 	g.lastValueID.Store(g.getProcessID() << 36)
 	for _, key := range config.WrittenKeys {
@@ -97,7 +103,9 @@ func NewGenerator(config Config) (*Generator, error) {
 
 // Close closes all connections.
 func (g *Generator) Close() {
-	g.readers.close()
+	for _, readers := range g.readers {
+		readers.close()
+	}
 	g.writers.close()
 }
 
@@ -114,7 +122,11 @@ func (g *Generator) GetCounts() map[string]int {
 		"read attempts": int(madeCount),
 		"read attempts that the generator's descriptor limit prevented": int(preventedCount),
 	}
-	for _, member := range slices.Concat(g.readers.pooled, g.readers.reconnecting, g.writers.reliable) {
+	members := g.writers.reliable
+	for _, readers := range g.readers {
+		members = slices.Concat(members, readers.pooled, readers.reconnecting)
+	}
+	for _, member := range members {
 		counters := member.GetCounters()
 		counts["client hedges"] += int(counters.Hedges)
 		counts["client retries"] += int(counters.Retries)
@@ -125,7 +137,11 @@ func (g *Generator) GetCounts() map[string]int {
 // GetReadAttemptCounts counts the HTTP attempts that the legitimate readers have made, and those that the descriptor
 // limit of this process prevented.
 func (g *Generator) GetReadAttemptCounts() (madeCount, preventedCount int64) {
-	return g.readers.dialer.AttemptCount.Load(), g.readers.dialer.FileLimitCount.Load()
+	for _, readers := range g.readers {
+		madeCount += readers.dialer.AttemptCount.Load()
+		preventedCount += readers.dialer.FileLimitCount.Load()
+	}
+	return madeCount, preventedCount
 }
 
 // getProcessID returns 28 bits that no other generator process of the run has.
@@ -143,11 +159,11 @@ func (g *Generator) getKnownVersion(key history.KeyIndex) *atomic.Uint64 {
 }
 
 // readKey reads and records one key, and returns an error unless the store gave an answer.
-func (g *Generator) readKey(ctx context.Context, reader *client.Client, key history.KeyIndex, phase history.Phase, scheduled time.Time) error {
+func (g *Generator) readKey(ctx context.Context, reader zonedClient, key history.KeyIndex, phase history.Phase, scheduled time.Time) error {
 	ctx, cancel := context.WithDeadline(ctx, scheduled.Add(readTimeout))
 	defer cancel()
 	operation := history.Operation{
-		Kind: history.KindGet, Key: key, Phase: phase, Scheduled: timing.ToHistoryTime(scheduled), Call: timing.GetHistoryTime(),
+		Kind: history.KindGet, Key: key, Phase: phase, ClientZone: reader.zone, Scheduled: timing.ToHistoryTime(scheduled), Call: timing.GetHistoryTime(),
 	}
 	g.lag.recordCall(&operation)
 	item, err := reader.Get(ctx, g.keys.GetName(key))
@@ -179,14 +195,14 @@ func (g *Generator) newPut(key history.KeyIndex, phase history.Phase, random *ra
 }
 
 // writeKey sends and records operation, and returns an error unless it was saved.
-func (g *Generator) writeKey(ctx context.Context, writer *client.Client, operation history.Operation, size int, scheduled time.Time) error {
-	operation.Scheduled, operation.Call = timing.ToHistoryTime(scheduled), timing.GetHistoryTime()
+func (g *Generator) writeKey(ctx context.Context, writer zonedClient, operation history.Operation, size int, scheduled time.Time) error {
+	operation.ClientZone, operation.Scheduled, operation.Call = writer.zone, timing.ToHistoryTime(scheduled), timing.GetHistoryTime()
 	g.lag.recordCall(&operation)
 	handle, err := g.config.Recorder.StartWrite(operation)
 	if err = errors.Join(err, g.syncHistory(operation.Phase)); err != nil {
 		return err
 	}
-	result, err := g.sendWrite(ctx, writer, operation, size)
+	result, err := g.sendWrite(ctx, writer.Client, operation, size)
 	operation = completeWrite(operation, result)
 	if operation.Outcome == history.OutcomeFailed && errors.Is(err, client.ErrConflict) {
 		operation.Outcome = history.OutcomeConflict

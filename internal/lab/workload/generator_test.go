@@ -98,7 +98,7 @@ func TestMisroutedValueAndLostReplyAreRecorded(t *testing.T) {
 	generator.workload.WriteTimeout = time.Second
 	random := generator.newRandom(streamWrites)
 	for key := range history.KeyIndex(2) {
-		if err := generator.readKey(t.Context(), generator.readers.pooled.pickClient(random), key, history.PhaseLoad, time.Now()); err != nil {
+		if err := generator.readKey(t.Context(), generator.readers[0].pooled.pickClient(random), key, history.PhaseLoad, time.Now()); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -41,7 +41,7 @@ func (g *Generator) importKeys(ctx context.Context) error {
 		endpoints = g.config.Endpoints
 	}
 	for shard, keys := range keysByShard {
-		importer := mustCreateClient(g.config.buildWriterConfig(endpoints, 0))
+		importer := mustCreateClient(g.config.buildWriterConfig(endpoints, 0, 0))
 		endpoints = g.config.Endpoints
 		shards.Go(func() error {
 			defer importer.Close()

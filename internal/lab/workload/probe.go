@@ -29,9 +29,9 @@ func (g *Generator) NewProbeReader() *ProbeReader {
 	reader := &ProbeReader{generator: g, Key: g.keys.GetName(keyIndex), keyIndex: keyIndex}
 	dialer := g.config.newDialer(g.config.AttackerAddresses)
 	for _, endpoint := range g.config.Endpoints {
-		reader.clients = append(reader.clients, mustCreateClient(client.Config{
+		reader.clients = append(reader.clients, zonedClient{Client: mustCreateClient(client.Config{
 			Endpoints: []string{endpoint}, TLSConfig: g.config.TLSConfig, DialContext: dialer.DialContext,
-		}))
+		})})
 	}
 	return reader
 }

@@ -18,7 +18,7 @@ func (g *Generator) RunShardFlood(ctx context.Context, shardCount int) {
 	}
 	pool := dialing.NewPool(g.config.newDialer(g.config.AttackerAddresses), len(g.config.Endpoints))
 	defer pool.Close()
-	apps := createPooledApps(g.config, pool)
+	apps := createPooledApps(g.config, pool, 0)
 	defer apps.close()
 	presentKeys := g.keys.FindKeysOfHottestShard(0, g.keys.PreloadedCount, shardCount)
 	absentKeys := g.keys.FindKeysOfHottestShard(g.keys.GetAbsentKey(0), keyspace.AbsentKeyCount, shardCount)
