@@ -100,6 +100,7 @@ func (server *Server) bindListeners(lifetime context.Context, config Config, wra
 		MaxConnections: cmp.Or(config.MaxConnections, listener.GetDefaultMaxConnections(config.MemoryLimit)),
 		MemoryLimit:    config.MemoryLimit,
 		Handler:        wrapHandler(publicHandler),
+		StartResponses: publicHandler.StartResponses,
 	})
 	if err != nil {
 		return fmt.Errorf("public listener: %w", err)

@@ -43,11 +43,11 @@ type pacedQueue[Key comparable] struct {
 }
 
 type pacedWaiter[Key comparable] struct {
-	queue      *pacedQueue[Key]
-	arrival    *list.Element
-	arrivedAt  time.Time
-	cost       int
-	isAdmitted chan bool
+	queue     *pacedQueue[Key]
+	arrival   *list.Element
+	arrivedAt time.Time
+	cost      int
+	onTurn    func(isAdmitted bool)
 }
 
 // NewPacer returns an idle pacer, which has no goroutine and no timer.
@@ -58,13 +58,49 @@ func NewPacer[Key comparable](config PacerConfig) *Pacer[Key] {
 // Admit waits for the turn of key, and returns false if the work is refused. Clients take turns.
 func (pacer *Pacer[Key]) Admit(key Key, cost int) bool {
 	pacer.mutex.Lock()
-	if pacer.credit > 0 {
-		if pacer.credit -= cost; pacer.credit <= 0 {
-			go pacer.runRounds()
-		}
+	if pacer.tryCharge(cost) {
 		pacer.mutex.Unlock()
 		return true
 	}
+	turn := make(chan bool, 1)
+	pacer.addWaiter(key, cost, func(isAdmitted bool) { turn <- isAdmitted })
+	pacer.mutex.Unlock()
+	return <-turn
+}
+
+// AdmitOrQueue returns true if the work may start now. Otherwise onTurn later receives the result of Admit, and must
+// neither block nor call the pacer.
+func (pacer *Pacer[Key]) AdmitOrQueue(key Key, cost int, onTurn func(isAdmitted bool)) bool {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	isAdmitted := pacer.tryCharge(cost)
+	if !isAdmitted {
+		pacer.addWaiter(key, cost, onTurn)
+	}
+	return isAdmitted
+}
+
+// RecordYield reports that the caller has just done the equivalent of PacerConfig.Yield. Unless the quantum is used up, a
+// new one starts, so that bursts below a quantum never wait.
+func (pacer *Pacer[Key]) RecordYield() {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	if pacer.credit > 0 {
+		pacer.credit = pacer.config.Quantum
+	}
+}
+
+func (pacer *Pacer[Key]) tryCharge(cost int) bool {
+	if pacer.credit <= 0 {
+		return false
+	}
+	if pacer.credit -= cost; pacer.credit <= 0 {
+		go pacer.runRounds()
+	}
+	return true
+}
+
+func (pacer *Pacer[Key]) addWaiter(key Key, cost int, onTurn func(isAdmitted bool)) {
 	queue := pacer.queues[key]
 	if queue == nil {
 		queue = &pacedQueue[Key]{key: key}
@@ -74,10 +110,8 @@ func (pacer *Pacer[Key]) Admit(key Key, cost int) bool {
 			pacer.turns.MoveToFront(queue.turn)
 		}
 	}
-	entry := &pacedWaiter[Key]{queue: queue, arrivedAt: time.Now(), cost: cost, isAdmitted: make(chan bool, 1)}
+	entry := &pacedWaiter[Key]{queue: queue, arrivedAt: time.Now(), cost: cost, onTurn: onTurn}
 	entry.arrival, queue.waiters = pacer.arrivals.PushBack(entry), append(queue.waiters, entry)
-	pacer.mutex.Unlock()
-	return <-entry.isAdmitted
 }
 
 func (pacer *Pacer[Key]) runRounds() {
@@ -120,5 +154,5 @@ func (pacer *Pacer[Key]) finishFirstWaiter(queue *pacedQueue[Key], isAdmitted bo
 		pacer.turns.Remove(queue.turn)
 		delete(pacer.queues, queue.key)
 	}
-	entry.isAdmitted <- isAdmitted
+	entry.onTurn(isAdmitted)
 }

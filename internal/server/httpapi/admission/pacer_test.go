@@ -94,3 +94,23 @@ func TestBurstAndClosedLoopAreNotRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestPacerQueuesOnlyBurstsAboveAQuantumBetweenYields(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rounds, turns := make(chan struct{}), make(chan bool, 1)
+		pacer := NewPacer[int](PacerConfig{Quantum: 4, MaxWait: time.Second, Yield: func() { <-rounds }})
+		admitWork := func(cost int) bool { return pacer.AdmitOrQueue(0, cost, func(isAdmitted bool) { turns <- isAdmitted }) }
+		for range 10 {
+			if pacer.RecordYield(); !admitWork(3) {
+				t.Fatal("a burst below the quantum was queued")
+			}
+		}
+		admitWork(1)
+		if pacer.RecordYield(); admitWork(1) {
+			t.Fatal("RecordYield admitted work beyond an exhausted quantum")
+		}
+		if close(rounds); !<-turns {
+			t.Error("the next round refused the queued work")
+		}
+	})
+}

@@ -125,9 +125,7 @@ func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest
 		Body:             httpRequest.Body,
 	}
 	response := adapter.handler.ServeRequest(&request)
-	if response.OnSent != nil {
-		defer response.OnSent()
-	}
+	defer response.reportSent()
 	headers := writer.Header()
 	for line := range strings.Lines(string(response.appendFields(make([]byte, 0, 512)))) {
 		name, value, _ := strings.Cut(strings.TrimSuffix(line, "\r\n"), ": ")

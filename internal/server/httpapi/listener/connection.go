@@ -56,6 +56,8 @@ type Connection struct {
 	hasHadRequest, hasUploaded atomic.Bool
 	// hasUnreadInput makes Close linger. isDrainedByNetHTTP exempts the connection from startDrain.
 	hasUnreadInput, isDrainedByNetHTTP atomic.Bool
+	// polled, unless nil, has no goroutine that would notice interrupt.
+	polled atomic.Pointer[polledStream]
 }
 
 // getConnection returns the connection under a stream that a listener passed to an adapter.
@@ -157,6 +159,14 @@ func (connection *Connection) Write(buffer []byte) (totalCount int, _ error) {
 // addAndCheckBoundary adds count to total, and reports whether that passed a multiple of interval.
 func addAndCheckBoundary(total *atomic.Int64, count int, interval int64) bool {
 	return total.Add(int64(count))%interval < int64(count)
+}
+
+// interrupt closes the socket under the code that serves it, which then calls Close.
+func (connection *Connection) interrupt() {
+	_ = connection.Conn.Close()
+	if polled := connection.polled.Load(); polled != nil {
+		polled.signalInput()
+	}
 }
 
 // Close first discards unread input: closing a socket that has some sends a reset, and a client that is

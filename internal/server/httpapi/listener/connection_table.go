@@ -149,7 +149,7 @@ func (table *ConnectionTable) expireIdleConnections() {
 		for _, candidate := range slices.Backward(table.connections) {
 			if candidate.getIdleDuration(now) >= idleTimeout {
 				table.remove(candidate)
-				_ = candidate.Conn.Close()
+				candidate.interrupt()
 			}
 		}
 		table.mutex.Unlock()
@@ -159,7 +159,7 @@ func (table *ConnectionTable) expireIdleConnections() {
 func (table *ConnectionTable) evict(evicted *Connection) {
 	table.droppedCount.Add(1)
 	table.remove(evicted)
-	_ = evicted.Conn.Close()
+	evicted.interrupt()
 }
 
 // remove needs the mutex, and ignores a connection that it has already removed.
@@ -199,7 +199,7 @@ func (table *ConnectionTable) startDrain() <-chan struct{} {
 	}
 	for _, connection := range table.connections {
 		if connection.requestCount.Load() == 0 && !connection.isDrainedByNetHTTP.Load() {
-			_ = connection.Conn.Close()
+			connection.interrupt()
 		}
 	}
 	return table.drained
@@ -208,7 +208,8 @@ func (table *ConnectionTable) startDrain() <-chan struct{} {
 func (table *ConnectionTable) closeAll() {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	for _, connection := range table.connections {
-		_ = connection.Conn.Close()
+	for _, connection := range slices.Backward(table.connections) {
+		table.remove(connection)
+		connection.interrupt()
 	}
 }

@@ -26,17 +26,18 @@ type fixtureConfig struct {
 	MaxConnections int
 }
 
-func newPublicHandler(t testing.TB, backend *fakebackend.Backend, metrics *listener.RequestMetrics) listener.Handler {
+func newPublicHandler(t testing.TB, backend *fakebackend.Backend, metrics *listener.RequestMetrics) *publichandler.Handler {
 	return publichandler.New(nodeaccess.New(t.Context(), backend, wire.Genesis{}, false), publichandler.Config{}, metrics)
 }
 
 // startFixture applies modifications before the listener starts.
 func startFixture(t testing.TB, config fixtureConfig, modifications ...func(*listener.Listener)) *fixture {
 	backend, metrics := fakebackend.New(), listener.NewRequestMetrics()
+	handler := newPublicHandler(t, backend, metrics)
 	bound, err := listener.Bind(t.Context(), listener.Config{
 		Address: "127.0.0.1:0", TLSFiles: config.TLS, UseNetHTTP: config.UseNetHTTP,
 		MaxConnections: cmp.Or(config.MaxConnections, listener.GetDefaultMaxConnections(0)),
-		Handler:        newPublicHandler(t, backend, metrics), Logger: slog.New(slog.DiscardHandler),
+		Handler:        handler, StartResponses: handler.StartResponses, Logger: slog.New(slog.DiscardHandler),
 	})
 	apitest.RequireNoError(t, err)
 	for _, modify := range modifications {

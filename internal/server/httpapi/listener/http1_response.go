@@ -12,15 +12,23 @@ import (
 	"time"
 )
 
-// responseBufferSize lets a typical value and its headers leave in one write.
-const responseBufferSize = 4 << 10
+// A response leaves in one write if it fits into its buffer. A write that may block keeps the buffer, so it gets a small one.
+const (
+	blockingBufferSize    = 4 << 10
+	nonblockingBufferSize = 32 << 10
+)
 
-// responseWriters are shared, so an idle connection holds none, and a response finds one in the processor's cache.
-var responseWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, responseBufferSize) }}
+// The writers are shared, so an idle connection holds none, and a response finds one in the processor's cache.
+var (
+	blockingWriters    = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, blockingBufferSize) }}
+	nonblockingWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, nonblockingBufferSize) }}
+)
 
 // http1Framing is what a request and its connection decide about the form of the response.
 type http1Framing struct {
 	isHTTP10, omitsBody bool
+	// isNonblocking means that the socket keeps what it cannot send.
+	isNonblocking bool
 	// isLast closes the connection after the response.
 	isLast bool
 }
@@ -30,11 +38,15 @@ func sendHTTP1Response(stream net.Conn, response *Response, framing http1Framing
 	now, hasStream := time.Now(), response.BodyStream != nil
 	// HTTP/1.0 has no chunks, so the close delimits a body of unknown length.
 	framing.isLast = framing.isLast || hasStream && framing.isHTTP10
-	writer := responseWriters.Get().(*bufio.Writer)
+	writers := &blockingWriters
+	if framing.isNonblocking {
+		writers = &nonblockingWriters
+	}
+	writer := writers.Get().(*bufio.Writer)
 	writer.Reset(stream)
 	defer func() {
 		writer.Reset(nil)
-		responseWriters.Put(writer)
+		writers.Put(writer)
 	}()
 	_, _ = writer.Write(appendHTTP1Header(writer.AvailableBuffer(), response, framing, now))
 	// A single write blocks only if the client has stopped reading. The table then treats the connection as idle.

@@ -1,7 +1,7 @@
 // Package listener accepts HTTP connections within the node's limits, and passes their requests to a Handler.
 //
-// It has one adapter for fasthttp (HTTP/1.1) and one for net/http (HTTP/2, and administration). A Handler does not
-// depend on either library.
+// It serves HTTP/1.1 itself, with the parser of fasthttp, and passes HTTP/2 and administration to net/http. A Handler does
+// not depend on either library.
 package listener
 
 import (
@@ -25,6 +25,8 @@ type Config struct {
 	MemoryLimit    int64
 	UseNetHTTP     bool
 	Handler        Handler
+	// StartResponses starts responses that Handler has returned, and does not keep the slice. It is required unless UseNetHTTP is set.
+	StartResponses func([]PendingResponse)
 	Logger         *slog.Logger
 }
 
@@ -36,6 +38,8 @@ type Listener struct {
 	connections *ConnectionTable
 	yielder     *pollerYielder
 	netHTTP     *netHTTPAdapter
+	// poller is nil with UseNetHTTP, and on systems other than Linux.
+	poller *socketPoller
 }
 
 // Bind opens the socket. The caller must call Shutdown.
@@ -58,7 +62,15 @@ func Bind(ctx context.Context, config Config) (*Listener, error) {
 	}
 	connections := NewConnectionTable(config.MaxConnections)
 	connections.pacers = newPacers(yielder.yieldToPoller)
+	var poller *socketPoller
+	if !config.UseNetHTTP {
+		if poller, err = startSocketPoller(connections, config.StartResponses); err != nil {
+			yielder.closePipe()
+			return nil, errors.Join(err, socket.Close())
+		}
+	}
 	return &Listener{
+		poller:      poller,
 		config:      config,
 		socket:      socket,
 		tlsConfig:   tlsConfig,
@@ -115,7 +127,7 @@ func (listener *Listener) admitConnection(socket net.Conn, plaintextRefusal *Res
 		return
 	default:
 		if connection := table.Add(socket, time.Now()); connection != nil {
-			go listener.serveConnection(connection)
+			listener.startConnection(connection)
 			return
 		}
 		if listener.tlsConfig == nil {
@@ -125,21 +137,30 @@ func (listener *Listener) admitConnection(socket net.Conn, plaintextRefusal *Res
 	_ = socket.Close()
 }
 
-func (listener *Listener) serveConnection(connection *Connection) {
-	stream := net.Conn(connection)
-	if listener.tlsConfig != nil {
-		tlsStream := tls.Server(connection, listener.tlsConfig)
-		if err := completeHandshake(tlsStream); err != nil {
+func (listener *Listener) startConnection(connection *Connection) {
+	if listener.tlsConfig == nil {
+		listener.startStream(connection)
+		return
+	}
+	go func() {
+		stream := tls.Server(connection, listener.tlsConfig)
+		if err := completeHandshake(stream); err != nil {
 			_ = connection.Close()
 			return
 		}
-		stream, connection.IsConfidential = tlsStream, true
-		connection.isHTTP2 = tlsStream.ConnectionState().NegotiatedProtocol == http2Protocol
-	}
-	if listener.config.UseNetHTTP || connection.isHTTP2 {
+		connection.IsConfidential, connection.isHTTP2 = true, stream.ConnectionState().NegotiatedProtocol == http2Protocol
+		listener.startStream(stream)
+	}()
+}
+
+func (listener *Listener) startStream(stream net.Conn) {
+	switch {
+	case listener.config.UseNetHTTP || getConnection(stream).isHTTP2:
 		listener.netHTTP.serveConnection(stream)
-	} else {
-		ServeHTTP1(stream, listener.config.Handler)
+	case listener.poller != nil:
+		listener.poller.startStream(stream, listener.config.Handler)
+	default:
+		go ServeHTTP1(stream, listener.config.Handler)
 	}
 }
 
@@ -157,6 +178,9 @@ func completeHandshake(stream *tls.Conn) error {
 // and returns the error of ctx. It also releases a listener that was never started.
 func (listener *Listener) Shutdown(ctx context.Context) error {
 	defer listener.yielder.closePipe()
+	if listener.poller != nil {
+		defer listener.poller.stop()
+	}
 	_ = listener.socket.Close()
 	drained := listener.connections.startDrain()
 	// The only error is that of ctx, which the select below reports.

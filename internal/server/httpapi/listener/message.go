@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -18,7 +20,13 @@ type Handler interface {
 	ServeRequest(request *Request) Response
 }
 
-// Request is independent of the server library. Its slices are valid only until the response is sent.
+// PendingResponse is a response that waits for the node. Nothing happens to it before Config.StartResponses.
+type PendingResponse interface {
+	// FinishResponse is called once, after Request.OnReady. It must not block.
+	FinishResponse() Response
+}
+
+// Request is independent of the server library. Its slices are valid only until the handler returns.
 type Request struct {
 	Origin
 	Method string
@@ -35,8 +43,13 @@ type Request struct {
 	IsBodyWithheld, IsContinued bool
 	// IsRefused means that the node has no time for the request. A route that costs more than a refusal must refuse it.
 	IsRefused bool
+	// OnReady, unless nil, forbids the handler to block, and to keep the request. It is set only if IsKeyRead. A handler that
+	// must wait returns Response.Pending, and later calls OnReady once, on any goroutine. OnReady does not block.
+	OnReady func()
 	// isBodyRead is set by ReadBody.
 	isBodyRead bool
+	// kernelWait is the time by which AdmitRequest has moved ArrivedAt.
+	kernelWait time.Duration
 }
 
 // HeaderReader gives the header fields of a request.
@@ -47,6 +60,8 @@ type HeaderReader interface {
 
 // Response is independent of the server library.
 type Response struct {
+	// Pending, unless nil, replaces all other fields.
+	Pending     PendingResponse
 	Status      int
 	ContentType string
 	// Version is the ETag, unless it is zero.
@@ -60,11 +75,16 @@ type Response struct {
 	DecodedBodySize int
 	// ExtraHeaders may be shared with other responses, so it is only ever appended to.
 	ExtraHeaders []Header
-	// ClusterID and RequestID, unless empty, are the values of their headers. RequestID may be a slice of the request.
-	ClusterID string
-	RequestID []byte
+	// ClusterID and RequestID, unless empty, are the values of their headers.
+	ClusterID, RequestID string
 	// OnSent, unless nil, is called once the body is no longer in use.
 	OnSent func()
+}
+
+func (response *Response) reportSent() {
+	if response.OnSent != nil {
+		response.OnSent()
+	}
 }
 
 // Header is one field of a response.
@@ -93,19 +113,18 @@ func (response *Response) appendFields(encoded []byte) []byte {
 	if response.ClusterID != "" {
 		encoded = appendField(encoded, publicapi.ClusterIDHeader, response.ClusterID)
 	}
-	if len(response.RequestID) > 0 {
+	if response.RequestID != "" {
 		encoded = appendField(encoded, publicapi.RequestIDHeader, response.RequestID)
 	}
 	return encoded
 }
 
 // appendField omits a field whose value has a line break, which would end it early.
-func appendField[Text string | []byte](encoded []byte, name string, value Text) []byte {
-	extended := append(append(append(encoded, name...), ": "...), value...)
-	if field := extended[len(encoded):]; bytes.IndexByte(field, '\n') >= 0 || bytes.IndexByte(field, '\r') >= 0 {
+func appendField(encoded []byte, name, value string) []byte {
+	if strings.IndexByte(value, '\n') >= 0 || strings.IndexByte(value, '\r') >= 0 {
 		return encoded
 	}
-	return append(extended, "\r\n"...)
+	return append(append(append(append(encoded, name...), ": "...), value...), "\r\n"...)
 }
 
 func appendSizeField(encoded []byte, name string, size int) []byte {

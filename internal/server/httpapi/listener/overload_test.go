@@ -109,7 +109,10 @@ func TestHTTP2ConnectionThatClosesWithOpenStreamsIsFreed(t *testing.T) {
 		apitest.RequireNoError(t, err)
 		hasHeaders = frame.Header().Type == http2.FrameHeaders
 	}
-	closed := weak.Make(f.listener.EvictFirstConnection())
+	waitUntilFreed(t, weak.Make(f.listener.EvictFirstConnection()))
+}
+
+func waitUntilFreed(t testing.TB, closed weak.Pointer[listener.Connection]) {
 	for deadline := time.Now().Add(listener.IdleTimeout / 2); closed.Value() != nil; runtime.GC() {
 		if time.Now().After(deadline) {
 			t.Fatal("the closed connection is still reachable")

@@ -16,7 +16,7 @@ import (
 
 const (
 	// Each quantum takes one processor a millisecond or two.
-	requestQuantum = 32
+	requestQuantum = 64
 	pacedInputSize = 16 << 10
 	refusalQuantum = 128
 
@@ -78,7 +78,18 @@ func (request *Request) CountKeys() int {
 }
 
 // AdmitRequest moves ArrivedAt back to when the request reached the machine, waits for a turn, and sets IsRefused.
+// It does nothing for a request with OnReady, which has had its turn.
 func (request *Request) AdmitRequest() {
+	if request.OnReady != nil {
+		return
+	}
+	if pacer, cost := request.startAdmission(); pacer != nil && !pacer.Admit(request.Connection.Client, cost) {
+		request.IsRefused = true
+	}
+}
+
+// startAdmission is AdmitRequest without the wait. The request must then get a turn of cost from pacer, unless that is nil.
+func (request *Request) startAdmission() (pacer *admission.Pacer[ClientAddress], cost int) {
 	connection, table := request.Connection, request.Connection.table
 	hasTurn := connection.hasHandshakeTurn()
 	isFirst := !connection.hasHadRequest.Load() && !connection.hasHadRequest.Swap(true)
@@ -86,18 +97,24 @@ func (request *Request) AdmitRequest() {
 	if !hasTurn && request.IsKeyRead() && !table.shedder.TryTakeSlot(request.ArrivedAt) {
 		if request.IsRefused = true; table.shedder.GetRefusalCount() > refusalQuantum {
 			// This is a flood. Only the wait matters, which lets the work of peers go first.
-			table.pacers.anonymousRequests.Admit(connection.Client, 1)
+			return table.pacers.anonymousRequests, 1
 		}
-		return
+		return nil, 0
 	}
-	age := connection.measureRequestAge(request.ArrivedAt, isFirst)
-	request.ArrivedAt = request.ArrivedAt.Add(-age)
+	request.kernelWait = connection.measureRequestAge(request.ArrivedAt, isFirst)
+	request.ArrivedAt = request.ArrivedAt.Add(-request.kernelWait)
 	pacer, maxAge := table.pacers.anonymousRequests, MaxReadAge
 	if _, hasToken := request.Headers.GetHeader("Authorization"); hasToken {
 		pacer, maxAge = table.pacers.tokenRequests, MaxWriteAge
 	}
-	request.IsRefused = age >= maxAge || (!hasTurn && !pacer.Admit(connection.Client, request.CountKeys()))
+	if request.IsRefused = request.kernelWait >= maxAge; request.IsRefused || hasTurn {
+		return nil, 0
+	}
+	return pacer, request.CountKeys()
 }
+
+// GetReadTime returns when the listener read the header, which AdmitRequest does not change.
+func (request *Request) GetReadTime() time.Time { return request.ArrivedAt.Add(request.kernelWait) }
 
 // measureRequestAge returns how long the request that was read at now has waited on this machine.
 func (connection *Connection) measureRequestAge(now time.Time, isFirst bool) time.Duration {

@@ -1,10 +1,12 @@
 package listener
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -19,6 +21,12 @@ type rawSocket struct {
 	*net.TCPConn
 	raw            syscall.RawConn
 	reader, writer rawTransfer
+
+	// The remaining fields implement polledSocket, and belong to the one goroutine that runs its stream at a time.
+	isNonblocking, isDrained bool
+	unsent                   []byte
+	// hasHangup is set by the poller. The end of the input then causes no further event.
+	hasHangup atomic.Bool
 }
 
 // rawTransfer is the reusable state of one direction, because a closure for each call would allocate.
@@ -28,9 +36,11 @@ type rawTransfer struct {
 	// await is Read or Write of syscall.RawConn, which applies the deadline. attempt is its argument.
 	await   func(func(descriptor uintptr) bool) error
 	attempt func(descriptor uintptr) bool
-	buffer  []byte
-	count   int
-	errno   syscall.Errno
+	// attemptOnce is the argument of syscall.RawConn.Control, which does not wait.
+	attemptOnce func(descriptor uintptr)
+	buffer      []byte
+	count       int
+	errno       syscall.Errno
 }
 
 // wrapSocket returns a cheaper equivalent of socket, or socket itself.
@@ -46,6 +56,8 @@ func wrapSocket(socket net.Conn) net.Conn {
 	wrapped := &rawSocket{TCPConn: stream, raw: raw}
 	wrapped.reader = rawTransfer{systemCall: unix.SYS_READ, await: raw.Read, attempt: wrapped.reader.runSystemCall}
 	wrapped.writer = rawTransfer{systemCall: unix.SYS_WRITE, await: raw.Write, attempt: wrapped.writer.runSystemCall}
+	wrapped.reader.attemptOnce = func(descriptor uintptr) { wrapped.reader.runSystemCall(descriptor) }
+	wrapped.writer.attemptOnce = func(descriptor uintptr) { wrapped.writer.runSystemCall(descriptor) }
 	return wrapped
 }
 
@@ -59,14 +71,19 @@ func (transfer *rawTransfer) runSystemCall(descriptor uintptr) (isDone bool) {
 	}
 }
 
-// transferBytes waits until one system call has transferred part of buffer, which is not empty.
-func (transfer *rawTransfer) transferBytes(operation string, buffer []byte) (int, error) {
-	transfer.buffer = buffer
-	err := transfer.await(transfer.attempt)
+// transferBytes makes one system call that transfers part of buffer, which is not empty.
+func (socket *rawSocket) transferBytes(transfer *rawTransfer, operation string, buffer []byte) (_ int, err error) {
+	if transfer.buffer = buffer; socket.isNonblocking {
+		err = socket.raw.Control(transfer.attemptOnce)
+	} else {
+		err = transfer.await(transfer.attempt)
+	}
 	transfer.buffer = nil
 	switch {
 	case err != nil:
 		return 0, err
+	case transfer.errno == unix.EAGAIN:
+		return 0, errWouldBlock
 	case transfer.errno != 0:
 		return 0, &net.OpError{Op: operation, Net: "tcp", Err: os.NewSyscallError(operation, transfer.errno)}
 	default:
@@ -81,7 +98,12 @@ func (socket *rawSocket) Read(buffer []byte) (int, error) {
 	}
 	socket.reader.mutex.Lock()
 	defer socket.reader.mutex.Unlock()
-	count, err := socket.reader.transferBytes("read", buffer)
+	if socket.isNonblocking && socket.isDrained {
+		return 0, errWouldBlock
+	}
+	count, err := socket.transferBytes(&socket.reader, "read", buffer)
+	// After a short read, further input causes an event, so no system call need fail.
+	socket.isDrained = count < len(buffer) && !socket.hasHangup.Load()
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -89,15 +111,30 @@ func (socket *rawSocket) Read(buffer []byte) (int, error) {
 }
 
 // Write implements net.Conn.
-func (socket *rawSocket) Write(buffer []byte) (totalCount int, err error) {
+func (socket *rawSocket) Write(buffer []byte) (totalCount int, _ error) {
 	socket.writer.mutex.Lock()
 	defer socket.writer.mutex.Unlock()
-	for totalCount < len(buffer) && err == nil {
-		var count int
-		count, err = socket.writer.transferBytes("write", buffer[totalCount:])
-		totalCount += count
+	for totalCount < len(buffer) && len(socket.unsent) == 0 {
+		count, err := socket.transferBytes(&socket.writer, "write", buffer[totalCount:])
+		if totalCount += count; errors.Is(err, errWouldBlock) {
+			break
+		} else if err != nil {
+			return totalCount, err
+		}
 	}
-	return totalCount, err
+	if totalCount < len(buffer) {
+		socket.unsent = append(socket.unsent, buffer[totalCount:]...)
+	}
+	return len(buffer), nil
+}
+
+func (socket *rawSocket) setNonblocking(isNonblocking bool) { socket.isNonblocking = isNonblocking }
+func (socket *rawSocket) recordInputEvent()                 { socket.isDrained = false }
+func (socket *rawSocket) hasUnsentBytes() bool              { return len(socket.unsent) > 0 }
+
+func (socket *rawSocket) takeUnsentBytes() (unsent []byte) {
+	unsent, socket.unsent = socket.unsent, nil
+	return unsent
 }
 
 // configureListenSocket is a net.ListenConfig.Control. Accepted sockets inherit the option.

@@ -19,3 +19,13 @@ func getInputAge(net.Conn) time.Duration { return 0 }
 func isReset(net.Conn) bool { return false }
 
 func refuseQueuedConnection(syscall.RawConn, []byte) bool { return false }
+
+// socketPoller exists only on Linux. Elsewhere each connection has a goroutine.
+type socketPoller struct{}
+
+func startSocketPoller(*ConnectionTable, func([]PendingResponse)) (*socketPoller, error) {
+	return nil, nil //nolint:nilnil // The listener works without one.
+}
+
+func (*socketPoller) startStream(net.Conn, Handler) {}
+func (*socketPoller) stop()                         {}

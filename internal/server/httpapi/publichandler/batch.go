@@ -30,15 +30,18 @@ func (handler *Handler) serveBatch(request *listener.Request, query []byte) list
 	if problem != nil {
 		return listener.NewProblemResponse(problem)
 	}
-	body := &batchBody{handler: handler, origin: request.Origin, reads: reads}
-	if err := handler.reader.lookUpKeys(request.Origin, reads, body.chargeAttachedValue); err != nil {
-		return listener.NewProblemResponse(nodeaccess.GetProblem(err))
-	}
+	call := handler.newReadCall(request)
+	call.reads, call.batch = reads, &batchBody{handler: handler, origin: call.origin, reads: reads}
+	return listener.Response{Pending: call}
+}
+
+// newResponse follows the lookups. It blocks only if a value is deferred.
+func (body *batchBody) newResponse() listener.Response {
 	if body.hasDroppedValue {
-		request.Connection.EvictStalledConnections(time.Now())
+		body.origin.Connection.EvictStalledConnections(time.Now())
 	}
 	// A key whose shard is down must not use up the time for fetching the other keys' values.
-	body.origin.ArrivedAt = time.Now().Add(-min(request.GetAge(), listener.MaxReadAge))
+	body.origin.ArrivedAt = time.Now().Add(-min(body.origin.GetAge(), listener.MaxReadAge))
 	if err := body.encodeGroup(`{"results":[`); err != nil {
 		body.releaseMemory()
 		return listener.NewProblemResponse(nodeaccess.GetProblem(err))

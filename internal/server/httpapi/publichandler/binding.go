@@ -15,19 +15,16 @@ import (
 // They lead the query, so that they are never an unencoded part of a key.
 var headerParameters = regexp.MustCompile(`^(?:request_id=([\w-]{1,64})(?:&|$))?(?:attempt=(hedge|retry)(?:&|$))?(?:known_version=(\d{1,20})(?:&|$))?`)
 
-// routeBoundRequest refuses a request for another cluster, and names the cluster and the request in the response.
+// routeBoundRequest refuses a request for another cluster.
 func (handler *Handler) routeBoundRequest(request *listener.Request) (operation string, result listener.Response) {
-	moveParametersToHeaders(request)
-	if expected, isPresent := request.Headers.GetHeader(publicapi.ClusterIDHeader); isPresent && !bytes.EqualFold(expected, []byte(handler.node.ClusterID)) {
-		operation, result = "other", newWrongClusterResponse(request, handler.node.ClusterID)
-	} else if !handler.admitAttempt(request) {
-		operation, result = "other", listener.NewProblemResponse(publicapi.ErrHedgeDeclined)
-	} else {
-		operation, result = handler.routeRequest(request)
+	if expected, isPresent := request.Headers.GetHeader(publicapi.ClusterIDHeader); isPresent && !isSameClusterID(expected, handler.node.ClusterID) {
+		return "other", newWrongClusterResponse(request, handler.node.ClusterID)
 	}
-	result.ClusterID = handler.node.ClusterID
-	result.RequestID, _ = request.Headers.GetHeader(publicapi.RequestIDHeader)
-	return operation, result
+	return handler.routeRequest(request)
+}
+
+func isSameClusterID(expected []byte, clusterID string) bool {
+	return string(expected) == clusterID || bytes.EqualFold(expected, []byte(clusterID))
 }
 
 func newWrongClusterResponse(request *listener.Request, clusterID string) listener.Response {

@@ -32,7 +32,7 @@ func startFixture(t testing.TB, config fixtureConfig) *fixture {
 	handler := New(node, Config{AuditRestore: func(*listener.Request, wire.Token, string) error { return nil }}, metrics)
 	bound, err := listener.Bind(t.Context(), listener.Config{
 		Address: "127.0.0.1:0", TLSFiles: config.TLS, UseNetHTTP: config.UseNetHTTP, MaxConnections: listener.GetDefaultMaxConnections(0),
-		Handler: statusRecorder{handler, config.Statuses}, Logger: slog.New(slog.DiscardHandler),
+		Handler: statusRecorder{handler, config.Statuses}, StartResponses: handler.StartResponses, Logger: slog.New(slog.DiscardHandler),
 	})
 	apitest.RequireNoError(t, err)
 	bound.Start()
@@ -47,7 +47,7 @@ func runOnEveryAdapter(t *testing.T, test func(*fixture)) {
 	apitest.RunOnEveryAdapter(t, startAdapterFixture, test)
 }
 
-// statusRecorder reports the status of each response, also if the client never receives it.
+// statusRecorder reports the status of each write, also if the client never receives it.
 type statusRecorder struct {
 	listener.Handler
 	statuses chan int

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -30,6 +31,7 @@ type Handler struct {
 	auditRestore             func(request *listener.Request, token wire.Token, detail string) error
 	endpointCache            endpointCache
 	uploads                  uploadTable
+	readCalls                sync.Pool
 }
 
 // Config configures a Handler.
@@ -61,20 +63,43 @@ func New(node *nodeaccess.Node, config Config, metrics *listener.RequestMetrics)
 
 // ServeRequest implements listener.Handler.
 func (handler *Handler) ServeRequest(request *listener.Request) listener.Response {
-	startedAt := request.ArrivedAt
 	if !request.IsContinued {
 		handler.metrics.RequestCount.Add(1)
 		request.AdmitRequest()
 	}
-	operation, result := handler.routeBoundRequest(request)
-	if request.Connection.GetShedder().IsClusterOverloaded.Load() && request.IsKeyRead() &&
+	moveParametersToHeaders(request)
+	requestID, _ := request.Headers.GetHeader(publicapi.RequestIDHeader)
+	summary := requestSummary{startedAt: request.GetReadTime(), id: string(requestID), shedder: request.Connection.GetShedder()}
+	var result listener.Response
+	summary.operation, result = handler.routeBoundRequest(request)
+	call, isPending := result.Pending.(*readCall)
+	if !isPending {
+		handler.completeResponse(&summary, &result)
+		return result
+	}
+	if call.summary, call.onReady = summary, request.OnReady; request.OnReady == nil {
+		return call.waitForResponse()
+	}
+	return result
+}
+
+// requestSummary is what completeResponse needs of a request.
+type requestSummary struct {
+	operation, id string
+	startedAt     time.Time
+	shedder       *admission.Shedder
+}
+
+// completeResponse names the cluster and the request in result, and counts it.
+func (handler *Handler) completeResponse(summary *requestSummary, result *listener.Response) {
+	result.ClusterID, result.RequestID = handler.node.ClusterID, summary.id
+	if isKeyRead := summary.operation == "read" || summary.operation == "batch"; isKeyRead && summary.shedder.IsClusterOverloaded.Load() &&
 		slices.Contains(result.ExtraHeaders, listener.Header{Name: publicapi.ProblemHeader, Value: publicapi.ErrOverloaded.Type}) {
 		result.ExtraHeaders = append(result.ExtraHeaders, listener.Header{Name: publicapi.OverloadHeader, Value: publicapi.ClusterOverload})
 	}
 	if result.Status != http.StatusContinue {
-		handler.metrics.RecordResponse(operation, result.Status, time.Since(startedAt))
+		handler.metrics.RecordResponse(summary.operation, result.Status, time.Since(summary.startedAt))
 	}
-	return result
 }
 
 type routeFunc func(*Handler, *listener.Request) listener.Response

@@ -1,7 +1,6 @@
 package publichandler
 
 import (
-	"sync"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -19,7 +18,6 @@ type keyReader struct {
 	shardCount                int
 	slots                     *admission.Pool[listener.ClientAddress, wire.ShardID]
 	mediumValues, largeValues valueBudget
-	lookupCalls               sync.Pool
 }
 
 // valueBudget counts the bytes of one class of values: in memory until they are sent, and in bandwidth until they
@@ -29,25 +27,12 @@ type valueBudget struct {
 }
 
 func newKeyReader(node *nodeaccess.Node, shardCount int, limits memoryLimits) *keyReader {
-	reader := &keyReader{
+	return &keyReader{
 		node: node, shardCount: shardCount,
 		slots:        admission.NewPool[listener.ClientAddress, wire.ShardID](limits.readCount),
 		mediumValues: valueBudget{newByteLimiter(limits.mediumValueBytes), newByteLimiter(maxFetchBytes)},
 		largeValues:  valueBudget{newByteLimiter(limits.largeValueBytes), newByteLimiter(maxFetchBytes)},
 	}
-	reader.lookupCalls.New = func() any { return newLookupCall(reader) }
-	return reader
-}
-
-// lookUpKeys sets the result or the error of each read. onResult, unless nil, then receives that read on the event loop.
-// Its own error means a shutdown.
-func (reader *keyReader) lookUpKeys(origin listener.Origin, reads []keyRead, onResult func(*keyRead)) error {
-	call := reader.lookupCalls.Get().(*lookupCall)
-	if err := call.run(origin, reads, onResult); err != nil {
-		return err
-	}
-	reader.lookupCalls.Put(call)
-	return nil
 }
 
 // fetchValues completes the reads that need a deferred value, whose sizes must add up to at most wire.MaxValueSize.

@@ -34,11 +34,15 @@ func (handler *Handler) serveRead(request *listener.Request, pathSuffix, query [
 	if problem != nil {
 		return listener.NewProblemResponse(problem)
 	}
-	reads := []keyRead{{key: key, condition: condition, omitValue: request.Method == http.MethodHead}}
-	if err := handler.reader.lookUpKeys(request.Origin, reads, nil); err != nil {
-		return listener.NewProblemResponse(nodeaccess.GetProblem(err))
-	}
-	release, err := handler.reader.fetchValues(request.Origin, reads, 1)
+	call := handler.newReadCall(request)
+	call.single[0] = keyRead{key: key, condition: condition, omitValue: request.Method == http.MethodHead}
+	call.reads = call.single[:]
+	return listener.Response{Pending: call}
+}
+
+// encodeRead takes the one read of a request, after its lookup. It blocks only if the value is deferred.
+func (handler *Handler) encodeRead(origin listener.Origin, reads []keyRead) listener.Response {
+	release, err := handler.reader.fetchValues(origin, reads, 1)
 	if err != nil {
 		return listener.NewProblemResponse(nodeaccess.GetProblem(err))
 	}
