@@ -49,7 +49,7 @@ func (i *Input) mergeSettings(other Input) {
 	i.Zones, i.MaxMedianRoundTrips, i.MaxWriteStall = other.Zones, other.MaxMedianRoundTrips, other.MaxWriteStall
 	i.MaxResidentBytes = cmp.Or(i.MaxResidentBytes, other.MaxResidentBytes)
 	i.PreloadedKeyCount = max(i.PreloadedKeyCount, other.PreloadedKeyCount)
-	i.Epoch = max(i.Epoch, other.Epoch)
+	i.Epoch, i.WriteTimeout = max(i.Epoch, other.Epoch), max(i.WriteTimeout, other.WriteTimeout)
 	if len(other.KeyShards) > len(i.KeyShards) {
 		i.KeyShards = other.KeyShards
 	}
