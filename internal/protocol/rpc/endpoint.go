@@ -67,7 +67,7 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 		// A random origin keeps a reply to an earlier incarnation from matching a request of this one.
 		nextRequestID: environment.Random.Uint64()>>1 + 1,
 		repeats:       hedging.Limiter{PerCall: repeatsPerCall, PerSecond: repeatsPerSecond, Capacity: maxRepeatBalance, Balance: maxRepeatBalance},
-		health:        selfHealth{isSampled: map[wire.NodeID]bool{}},
+		health:        selfHealth{isLost: map[wire.NodeID]bool{}},
 		formats:       newFormatState(wire.FormatVersion, ""),
 	}
 	e.deferredSync.Disk, e.Disk = environment.Disk, &e.deferredSync

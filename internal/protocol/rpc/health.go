@@ -20,9 +20,9 @@ const (
 // selfHealth detects that the fault is this node's own network, and not its peers'. It takes one sample
 // from each peer, so that many requests to one blocked peer count once.
 type selfHealth struct {
-	windowStart   time.Duration
-	isSampled     map[wire.NodeID]bool
-	lossCount     int
+	windowStart time.Duration
+	// isLost has the first outcome of each peer in the window.
+	isLost        map[wire.NodeID]bool
 	nextCheckAt   time.Duration
 	impairedUntil time.Duration
 }
@@ -31,30 +31,62 @@ type selfHealth struct {
 // reply comes sooner than a loss is detected.
 func (e *Endpoint) recordOutcome(now time.Duration, peer wire.NodeID, isLost bool) {
 	h := &e.health
-	if now-h.windowStart >= healthWindow && len(h.isSampled) >= minPeerSample {
-		if float64(h.lossCount) <= maxLossShare*float64(len(h.isSampled)) {
+	if now-h.windowStart >= healthWindow && len(h.isLost) >= minPeerSample {
+		if !e.hasExcessiveLoss(h.isLost) {
 			h.impairedUntil = 0
 		} else if now >= h.nextCheckAt {
 			h.nextCheckAt = now + minCheckInterval + e.GetBackoff()
 			e.checkHealth(now < h.impairedUntil)
 		}
-		clear(h.isSampled)
-		h.windowStart, h.lossCount = now, 0
+		clear(h.isLost)
+		h.windowStart = now
 	}
-	if !h.isSampled[peer] {
-		if h.isSampled[peer] = true; isLost {
-			h.lossCount++
+	if _, isSampled := h.isLost[peer]; !isSampled {
+		h.isLost[peer] = isLost
+	}
+}
+
+// hasExcessiveLoss leaves out the largest other zone from which nothing came back. A flood loses packets of every zone,
+// whereas the loss of one of three zones would otherwise impair all remaining nodes.
+func (e *Endpoint) hasExcessiveLoss(isLost map[wire.NodeID]bool) bool {
+	lossCount := 0
+	for _, isPeerLost := range isLost {
+		if isPeerLost {
+			lossCount++
 		}
 	}
+	exceedsShare := func(omittedCount int) bool {
+		return float64(lossCount-omittedCount) > maxLossShare*float64(len(isLost)-omittedCount)
+	}
+	return exceedsShare(0) && exceedsShare(e.countPeersOfSilentZone(isLost))
+}
+
+func (e *Endpoint) countPeersOfSilentZone(isLost map[wire.NodeID]bool) (maxCount int) {
+	peerCounts, isReachable := map[string]int{}, map[string]bool{e.RoundTrip.getZone(e.Self): true}
+	for peer, isPeerLost := range isLost {
+		zone := e.RoundTrip.getZone(peer)
+		peerCounts[zone]++
+		isReachable[zone] = isReachable[zone] || !isPeerLost
+	}
+	for zone, count := range peerCounts {
+		if !isReachable[zone] {
+			maxCount = max(maxCount, count)
+		}
+	}
+	return maxCount
 }
 
 // checkHealth pings random peers. The peers that requests go to are a biased sample: a shard that is down attracts
 // hedges to all of its members. It takes two failed checks, because one sample in about 100 has too many nodes that are down.
 func (e *Endpoint) checkHealth(hasFailedBefore bool) {
-	surveySize, replyCount := e.GetSurveySize(), 0
-	e.StartSurvey(&wire.PingRequest{}, func(wire.Value) { replyCount++ }, func() {
+	hasReplied := map[wire.NodeID]bool{}
+	e.startSurvey(&wire.PingRequest{}, e.getLossTimeout(), func(peer wire.NodeID, _ wire.Value) { hasReplied[peer] = true }, func(sample []wire.NodeID) {
+		isLost := map[wire.NodeID]bool{}
+		for _, peer := range sample {
+			isLost[peer] = !hasReplied[peer]
+		}
 		switch {
-		case float64(surveySize-replyCount) <= maxLossShare*float64(surveySize):
+		case !e.hasExcessiveLoss(isLost):
 			e.health.impairedUntil = 0
 		case hasFailedBefore:
 			// A further check could only confirm this one. The windows show when the losses end.

@@ -35,13 +35,19 @@ func (e *Endpoint) StartSurvey(request wire.Value, onReply func(wire.Value), don
 
 // StartSurveyWithTimeout is StartSurvey with a fixed timeout.
 func (e *Endpoint) StartSurveyWithTimeout(request wire.Value, timeout time.Duration, onReply func(wire.Value), done func()) {
+	e.startSurvey(request, timeout, func(_ wire.NodeID, reply wire.Value) { onReply(reply) }, func([]wire.NodeID) { done() })
+}
+
+// startSurvey also names the sender of each reply, and passes the sample to done.
+func (e *Endpoint) startSurvey(request wire.Value, timeout time.Duration, onReply func(wire.NodeID, wire.Value), done func(sample []wire.NodeID)) {
 	pendingCount := e.GetSurveySize()
-	race := &Race{Class: wire.ClassBackground, Delay: timeout, Deadline: e.Clock.Now() + timeout, OnTimeout: done}
-	handleReply := func(reply wire.Value) {
-		onReply(reply)
+	sample := make([]wire.NodeID, 0, pendingCount)
+	race := &Race{Class: wire.ClassBackground, Delay: timeout, Deadline: e.Clock.Now() + timeout, OnTimeout: func() { done(sample) }}
+	handleReply := func(peer wire.NodeID, reply wire.Value) {
+		onReply(peer, reply)
 		if pendingCount--; pendingCount == 0 {
 			race.Finish()
-			done()
+			done(sample)
 		}
 	}
 	race.RunRound = func(int) {
@@ -49,7 +55,9 @@ func (e *Endpoint) StartSurveyWithTimeout(request wire.Value, timeout time.Durat
 		for index := range e.GetSurveySize() {
 			drawn := index + e.Random.IntN(len(peers)-index)
 			peers[index], peers[drawn] = peers[drawn], peers[index]
-			race.Poll(peers[index], request, handleReply)
+			peer := peers[index]
+			sample = append(sample, peer)
+			race.Poll(peer, request, func(reply wire.Value) { handleReply(peer, reply) })
 		}
 	}
 	e.StartRace(race)
