@@ -22,6 +22,7 @@ type Input struct {
 	KeySize, ValueSize              int
 	ReadRate, WriteRate             float64
 	EpochDuration, RelocationPeriod time.Duration
+	Faults                          placement.Faults
 }
 
 // Plan is the result for one Input.
@@ -30,35 +31,40 @@ type Plan struct {
 	Odds      Odds      `json:"odds"`
 	Resources Resources `json:"resources"`
 	// DefaultShards is the same cluster with the default shard count, if Input.ShardCount is smaller.
-	DefaultShards *Plan    `json:"default_shards,omitempty"`
+	DefaultShards *Plan `json:"default_shards,omitempty"`
+	// DefaultFaults is the same cluster with groups for the default faults, if Input.Faults differs.
+	DefaultFaults *Plan    `json:"default_faults,omitempty"`
 	Warnings      []string `json:"warnings,omitempty"`
 }
 
 // Sizes are the counts that the nodes derive from the roster.
 type Sizes struct {
-	NodeCount         int `json:"node_count"`
-	ZoneCount         int `json:"zone_count"`
-	DownCount         int `json:"down_count"`
-	ShardCount        int `json:"shard_count"`
-	GroupSize         int `json:"group_size"`
-	Majority          int `json:"majority"`
-	RollbackLimit     int `json:"rollback_limit"`
-	RecoveryQuorum    int `json:"recovery_quorum"`
-	HandoverQuorum    int `json:"handover_quorum"`
-	ZoneMemberLimit   int `json:"zone_seat_limit"`
-	CopyCount         int `json:"copy_count"`
-	RequiredCopyCount int `json:"required_copy_count"`
+	NodeCount         int  `json:"node_count"`
+	ZoneCount         int  `json:"zone_count"`
+	BlockedPercent    int  `json:"blocked_percent"`
+	HasZoneLoss       bool `json:"tolerates_zone_loss"`
+	DownCount         int  `json:"down_count"`
+	ShardCount        int  `json:"shard_count"`
+	GroupSize         int  `json:"group_size"`
+	Majority          int  `json:"majority"`
+	RollbackLimit     int  `json:"rollback_limit"`
+	RecoveryQuorum    int  `json:"recovery_quorum"`
+	HandoverQuorum    int  `json:"handover_quorum"`
+	ZoneMemberLimit   int  `json:"zone_seat_limit"`
+	CopyCount         int  `json:"copy_count"`
+	RequiredCopyCount int  `json:"required_copy_count"`
 }
 
-// Odds are probabilities. Those of an object assume that it has only the required copies.
+// Odds are probabilities. Those of an object assume that it has only the required copies. All count the crashed nodes.
 type Odds struct {
-	ShardStall               float64 `json:"shard_stall"`
-	ObjectWithRootsBlocked   float64 `json:"object_with_roots_blocked"`
-	ObjectWithRegionsBlocked float64 `json:"object_with_regions_blocked"`
-	ZoneLossStall            float64 `json:"zone_loss_stall"`
-	ZoneLossUnderAttackStall float64 `json:"zone_loss_under_attack_stall"`
-	ObjectInLostZone         float64 `json:"object_in_lost_zone"`
-	RecoveryWait             float64 `json:"recovery_wait"`
+	ShardStall                  float64 `json:"shard_stall"`
+	ObjectWithRootsBlocked      float64 `json:"object_with_roots_blocked"`
+	ObjectWithRegionsBlocked    float64 `json:"object_with_regions_blocked"`
+	ZoneLossStall               float64 `json:"zone_loss_stall"`
+	ZoneLossUnderAttackStall    float64 `json:"zone_loss_under_attack_stall"`
+	ObjectInLostZone            float64 `json:"object_in_lost_zone"`
+	ObjectInLostZoneUnderAttack float64 `json:"object_in_lost_zone_under_attack"`
+	RecoveryWait                float64 `json:"recovery_wait"`
 }
 
 func (input Input) validate() error {
@@ -89,32 +95,48 @@ func Calculate(input Input) (Plan, error) {
 		return Plan{}, err
 	}
 	defaultShardCount := placement.GetShardCount(input.NodeCount)
-	result := calculateForShards(input, cmp.Or(input.ShardCount, defaultShardCount))
+	shardCount := cmp.Or(input.ShardCount, defaultShardCount)
+	if err := input.getDimensions(shardCount).CheckFaults(input.Faults); err != nil {
+		return Plan{}, err
+	}
+	result := calculateForShards(input, shardCount)
+	if !input.Faults.IsDefault() {
+		defaultInput := input
+		defaultInput.Faults = placement.Faults{}
+		result.DefaultFaults = new(calculateForShards(defaultInput, shardCount))
+	}
 	if result.Sizes.ShardCount < defaultShardCount {
 		result.DefaultShards = new(calculateForShards(input, defaultShardCount))
 	}
 	return result, nil
 }
 
+func (input Input) getDimensions(shardCount int) placement.Dimensions {
+	return placement.Dimensions{NodeCount: input.NodeCount, ShardCount: shardCount}.DivideIntoZones(input.ZoneCount)
+}
+
 func calculateForShards(input Input, shardCount int) Plan {
-	nodeCount := input.NodeCount
-	groupSize, copyCount := placement.GetGroupSize(nodeCount, shardCount), min(placement.MaxCopyCount, nodeCount)
+	nodeCount, faults, dimensions := input.NodeCount, input.Faults, input.getDimensions(shardCount)
+	blockedCount, downCount := faults.GetBlockedCount(nodeCount), faults.GetDownCount(nodeCount)
+	groupSize, copyCount := dimensions.GetGroupSize(faults), min(placement.MaxCopyCount, nodeCount)
 	requiredCount := placement.GetRequiredCopyCount(nodeCount, copyCount)
 	result := Plan{
 		Sizes: Sizes{
-			NodeCount: nodeCount, ZoneCount: input.ZoneCount, DownCount: placement.GetDownCount(nodeCount), ShardCount: shardCount,
+			NodeCount: nodeCount, ZoneCount: input.ZoneCount, ShardCount: shardCount,
+			BlockedPercent: faults.GetBlockedPercent(), HasZoneLoss: faults.HasZoneLoss, DownCount: downCount,
 			GroupSize: groupSize, Majority: placement.GetMajority(groupSize), RollbackLimit: placement.GetRollbackLimit(groupSize),
 			RecoveryQuorum: placement.GetRecoveryQuorum(groupSize), HandoverQuorum: placement.GetHandoverQuorum(groupSize),
-			ZoneMemberLimit: placement.GetZoneMemberLimit(groupSize, input.ZoneCount), CopyCount: copyCount, RequiredCopyCount: requiredCount,
+			ZoneMemberLimit: dimensions.GetLargestZoneShare(groupSize), CopyCount: copyCount, RequiredCopyCount: requiredCount,
 		},
 		Odds: Odds{
-			ShardStall:               placement.GetStallOdds(nodeCount, shardCount, groupSize),
-			ObjectWithRootsBlocked:   placement.GetTargetedLossOdds(nodeCount, requiredCount, false),
-			ObjectWithRegionsBlocked: placement.GetTargetedLossOdds(nodeCount, requiredCount, true),
-			ZoneLossStall:            placement.GetZoneStallOdds(nodeCount, shardCount, groupSize, input.ZoneCount, 0),
-			ZoneLossUnderAttackStall: placement.GetZoneStallOdds(nodeCount, shardCount, groupSize, input.ZoneCount, placement.DownShare),
-			ObjectInLostZone:         placement.GetZoneLossOdds(nodeCount, (nodeCount+input.ZoneCount-1)/input.ZoneCount, requiredCount),
-			RecoveryWait:             placement.GetRecoveryWaitOdds(nodeCount, shardCount, groupSize),
+			ShardStall:                  placement.GetStallOdds(nodeCount, shardCount, groupSize, faults),
+			ObjectWithRootsBlocked:      placement.GetTargetedLossOdds(nodeCount, downCount, requiredCount, false),
+			ObjectWithRegionsBlocked:    placement.GetTargetedLossOdds(nodeCount, downCount, requiredCount, true),
+			ZoneLossStall:               dimensions.GetZoneStallOdds(groupSize, 0),
+			ZoneLossUnderAttackStall:    dimensions.GetZoneStallOdds(groupSize, blockedCount),
+			ObjectInLostZone:            dimensions.GetZoneLossOdds(requiredCount, 0),
+			ObjectInLostZoneUnderAttack: dimensions.GetZoneLossOdds(requiredCount, blockedCount),
+			RecoveryWait:                placement.GetRecoveryWaitOdds(nodeCount, shardCount, groupSize, faults),
 		},
 	}
 	result.Resources = calculateResources(input, result.Sizes)
@@ -127,6 +149,8 @@ func getWarnings(result Plan) (warnings []string) {
 		// maxStateSize is what a member can hold twice, as it does during a rotation, in its memory.
 		maxStateSize          = 16 << 20
 		maxMaintenanceTraffic = 300e3
+		// maxZoneLossOdds exceeds placement.MaxStallOdds, because an attacker cannot repeat the loss of a zone at will.
+		maxZoneLossOdds = 0.01
 	)
 	if resources := result.Resources; resources.ShardWriteRate > resources.MaxShardWriteRate {
 		warnings = append(warnings, fmt.Sprintf("A shard would get %.0f writes/s, and refuses a sustained rate above %.0f.", resources.ShardWriteRate, resources.MaxShardWriteRate))
@@ -141,7 +165,7 @@ func getWarnings(result Plan) (warnings []string) {
 	if result.Resources.MaintenanceBytesPerSecond > maxMaintenanceTraffic {
 		warnings = append(warnings, "Maintenance exceeds 300 kB/s a node. A longer epoch or relocation period lowers it, and lengthens the exposure.")
 	}
-	if result.Odds.ZoneLossStall > placement.MaxStallOdds {
+	if result.Odds.ZoneLossStall > maxZoneLossOdds {
 		warnings = append(warnings, "The loss of one zone can stall shards until the zone returns. Use more zones.")
 	}
 	return warnings

@@ -16,11 +16,14 @@ var fullScale = Input{
 func TestFullScale(t *testing.T) {
 	result, err := Calculate(fullScale)
 	expected := Sizes{
-		NodeCount: 4096, ZoneCount: 3, DownCount: 492, ShardCount: 128, GroupSize: 37, Majority: 19, RollbackLimit: 6,
-		RecoveryQuorum: 25, HandoverQuorum: 31, ZoneMemberLimit: 17, CopyCount: 16, RequiredCopyCount: 16,
+		NodeCount: 4096, ZoneCount: 3, BlockedPercent: 10, DownCount: 492, ShardCount: 128, GroupSize: 37, Majority: 19, RollbackLimit: 6,
+		RecoveryQuorum: 25, HandoverQuorum: 31, ZoneMemberLimit: 13, CopyCount: 16, RequiredCopyCount: 16,
 	}
 	if err != nil || result.Sizes != expected || result.DefaultShards != nil {
 		t.Fatalf("expected %+v, got %+v and error %v", expected, result, err)
+	}
+	if odds := result.Odds.ZoneLossStall; odds < 6e-4 || odds > 8e-4 || len(result.Warnings) > 0 {
+		t.Errorf("the loss of a zone stalls a shard with odds of %g, expected 0.0007 from the crashes; the warnings are %q", odds, result.Warnings)
 	}
 	if disk := result.Resources.TotalDiskBytes; disk < 3.2e12 || disk > 4.2e12 {
 		t.Errorf("expected a little over 16 copies of 200 GB, got %g bytes", disk)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -17,7 +18,7 @@ const (
 	copyOverhead = 48
 	// messageOverhead is the payload of a request and its reply, apart from keys and values, in bytes.
 	messageOverhead = 100
-	// barrierMessagesPerRead is the mean number of peer requests that a read costs beyond its own three.
+	// barrierMessagesPerRead is the mean number of peer requests that a read costs beyond its own three, in a group of the default size.
 	barrierMessagesPerRead = 2
 )
 
@@ -97,7 +98,8 @@ func calculateResources(input Input, sizes Sizes) Resources {
 	result.DiskBytes = result.TotalDiskBytes / nodeCount
 
 	// A value travels from a holder to a member, and from there to the coordinator.
-	readSize := encoded.valueObject + float64(input.ValueSize+3*input.KeySize) + encoded.record + (3+barrierMessagesPerRead)*messageOverhead
+	barrierMessageCount := barrierMessagesPerRead * groupSize / float64(placement.GetGroupSize(sizes.NodeCount, sizes.ShardCount))
+	readSize := encoded.valueObject + float64(input.ValueSize+3*input.KeySize) + encoded.record + (3+barrierMessageCount)*messageOverhead
 	result.ReadBytesPerSecond = input.ReadRate * readSize / nodeCount
 	result.ClientOutputBytesPerSecond = input.ReadRate * float64(input.ValueSize) / nodeCount
 	writeSize := float64(input.ValueSize) + writtenCopySize + groupSize*(loggedValueSize+encoded.record+messageOverhead)

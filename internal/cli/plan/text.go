@@ -7,6 +7,8 @@ import (
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 )
 
 // WriteText prints the plan as a table, with a second column for the default shard count if that is greater.
@@ -27,6 +29,14 @@ func (result Plan) WriteText(output io.Writer) error {
 			"and rotation copies %.2g times the state to each successor. The shard count never changes: to raise it,\n"+
 			"restore a backup into a new cluster.\n", other.Sizes.ShardCount, result.Sizes.ShardCount,
 			float64(other.Sizes.ShardCount)/float64(result.Sizes.ShardCount), result.Resources.ShardStateBytes/other.Resources.ShardStateBytes)
+	}
+	if other := result.DefaultFaults; other != nil {
+		fmt.Fprintf(table, "\nThese faults take groups of %d members, and the default ones %d. A node then receives %s for reads,\n"+
+			"%s for writes and %s for maintenance, and has %.1f groups instead of %.1f.\n", result.Sizes.GroupSize, other.Sizes.GroupSize,
+			formatIncrease(result.Resources.ReadBytesPerSecond, other.Resources.ReadBytesPerSecond),
+			formatIncrease(result.Resources.WriteBytesPerSecond, other.Resources.WriteBytesPerSecond),
+			formatIncrease(result.Resources.MaintenanceBytesPerSecond, other.Resources.MaintenanceBytesPerSecond),
+			result.Resources.GroupsPerNode, other.Resources.GroupsPerNode)
 	}
 	for _, warning := range result.Warnings {
 		fmt.Fprintln(table, "\nWarning:", warning)
@@ -50,15 +60,16 @@ func (result Plan) formatRows() []row {
 		{"  Most members in one zone", formatCount(sizes.ZoneMemberLimit)},
 		{"  Copies of an object", formatCount(sizes.CopyCount)},
 		{"  Copies that a write needs", formatCount(sizes.RequiredCopyCount)},
-		{fmt.Sprintf("Odds with %d nodes down", sizes.DownCount), ""},
+		{fmt.Sprintf("Odds with %d%% blocked and %d%% crashed, %d nodes in all", sizes.BlockedPercent, placement.CrashedPercent, sizes.DownCount), ""},
 		{"  Some shard stalls", formatOdds(odds.ShardStall)},
 		{"  An object is unreachable, with all its roots blocked", formatOdds(odds.ObjectWithRootsBlocked)},
 		{"  The same, with its smallest regions blocked too", formatOdds(odds.ObjectWithRegionsBlocked)},
 		{"  Some shard waits for them after a power loss", formatOdds(odds.RecoveryWait)},
-		{fmt.Sprintf("Odds with 1 of %d zones lost", sizes.ZoneCount), ""},
+		{fmt.Sprintf("Odds with 1 of %d zones lost, and %d%% of the other nodes crashed", sizes.ZoneCount, placement.CrashedPercent), ""},
 		{"  Some shard stalls", formatOdds(odds.ZoneLossStall)},
-		{"  The same, with 12% of the other nodes down too", formatOdds(odds.ZoneLossUnderAttackStall)},
+		{"  The same, with the blocked nodes in the other zones", formatOdds(odds.ZoneLossUnderAttackStall)},
 		{"  An object is unreachable", formatOdds(odds.ObjectInLostZone)},
+		{"  The same, with the blocked nodes in the other zones", formatOdds(odds.ObjectInLostZoneUnderAttack)},
 		{"Each shard", ""},
 		{"  Keys", formatCount(resources.KeysPerShard)},
 		{"  State in each member's memory", formatBytes(resources.ShardStateBytes)},
@@ -83,6 +94,10 @@ func (result Plan) formatRows() []row {
 
 func formatCount[Number int | float64](count Number) string {
 	return humanize.Comma(int64(math.Round(float64(count))))
+}
+
+func formatIncrease(rate, defaultRate float64) string {
+	return formatByteRate(rate-defaultRate) + " more"
 }
 
 func formatOdds(odds float64) string { return fmt.Sprintf("%.2g", odds) }

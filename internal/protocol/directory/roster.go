@@ -22,8 +22,8 @@ type Roster struct {
 	Order      placement.Order
 	NextNodeID wire.NodeID
 	HostCount  int
-	ZoneCount  int
 	Zones      placement.ZoneSizes
+	ZoneShares placement.ZoneShares
 	// AbsentNodes have not answered for many epochs. Holders leaves them out, and the draining ones.
 	AbsentNodes []wire.NodeID
 	Holders     *placement.HolderSet
@@ -35,13 +35,13 @@ type Roster struct {
 
 // computePlacement sets the order, the counts and the default sizes from Nodes.
 func (r *Roster) computePlacement(shardCount int) {
-	hosts, zones := map[string]bool{}, map[string]bool{}
+	hosts := map[string]bool{}
 	for _, node := range r.Nodes {
-		hosts[node.Host], zones[node.Zone] = true, true
+		hosts[node.Host] = true
 		r.StepCounts[node.PendingSteps&wire.AllSteps]++
 	}
 	r.Order, r.Zones = placement.NewOrder(r.Nodes), placement.NewZoneSizes(r.Nodes)
-	r.HostCount, r.ZoneCount = max(1, len(hosts)), max(1, len(zones))
+	r.HostCount = max(1, len(hosts))
 	nodeCount := max(1, len(r.Order))
 	if r.GroupSize == 0 {
 		r.GroupSize = placement.GetGroupSize(nodeCount, shardCount)
@@ -50,6 +50,7 @@ func (r *Roster) computePlacement(shardCount int) {
 		r.CopyCount = placement.MaxCopyCount
 	}
 	r.GroupSize, r.CopyCount = min(r.GroupSize, nodeCount), min(r.CopyCount, nodeCount)
+	r.ZoneShares = r.Zones.DivideGroup(r.GroupSize, shardCount, placement.Faults{})
 }
 
 // FindNode returns the node with the given ID, or nil.
@@ -62,6 +63,15 @@ func (r *Roster) FindNode(id wire.NodeID) *wire.Node {
 
 func (r *Roster) findIndex(id wire.NodeID) (index int, exists bool) {
 	return sort.Find(len(r.Nodes), func(index int) int { return cmp.Compare(id, r.Nodes[index].ID) })
+}
+
+// ListZones returns the GetZone of each of nodes.
+func (r *Roster) ListZones(nodes []wire.NodeID) []string {
+	zones := make([]string, len(nodes))
+	for index, node := range nodes {
+		zones[index] = r.GetZone(node)
+	}
+	return zones
 }
 
 // GetZone returns the zone of the node with the given ID, or "" if the roster lacks it.

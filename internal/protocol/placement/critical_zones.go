@@ -12,7 +12,9 @@ const outsideProbeCount = 3
 // ZoneSizes has the number of active nodes in each zone of a roster.
 type ZoneSizes struct {
 	// LargeZones lists the zones with at least half of the active nodes for which NeedsOtherZone is true.
-	LargeZones  []string
+	LargeZones []string
+	// names lists the zones with an active node, by descending size.
+	names       []string
 	nodeCounts  map[string]int
 	activeCount int
 }
@@ -22,16 +24,28 @@ func NewZoneSizes(nodes []wire.Node) ZoneSizes {
 	sizes := ZoneSizes{nodeCounts: map[string]int{}}
 	for _, node := range nodes {
 		if !node.IsDraining {
-			sizes.nodeCounts[node.Zone]++
+			if sizes.nodeCounts[node.Zone]++; sizes.nodeCounts[node.Zone] == 1 {
+				sizes.names = append(sizes.names, node.Zone)
+			}
 			sizes.activeCount++
 		}
 	}
+	slices.SortStableFunc(sizes.names, func(first, second string) int { return sizes.nodeCounts[second] - sizes.nodeCounts[first] })
 	for _, node := range nodes {
 		if 2*sizes.nodeCounts[node.Zone] >= sizes.activeCount && sizes.NeedsOtherZone(node.Zone) && !slices.Contains(sizes.LargeZones, node.Zone) {
 			sizes.LargeZones = append(sizes.LargeZones, node.Zone)
 		}
 	}
 	return sizes
+}
+
+// GetDimensions returns those of a cluster with these zones.
+func (s ZoneSizes) GetDimensions(shardCount int) Dimensions {
+	dimensions := Dimensions{NodeCount: max(1, s.activeCount), ShardCount: shardCount, LargestZoneSize: 1}
+	if len(s.names) > 0 {
+		dimensions.LargestZoneSize = s.nodeCounts[s.names[0]]
+	}
+	return dimensions
 }
 
 // NeedsOtherZone reports that the roster has enough active nodes outside zone to store every write there too.

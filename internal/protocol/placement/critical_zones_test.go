@@ -23,10 +23,12 @@ func TestCriticalZones(t *testing.T) {
 	}
 }
 
+var largeZoneSelection = Selection{GroupSize: 5, HostCount: 1, Zones: ZoneSizes{LargeZones: []string{"a"}}}
+
 func TestBusyCandidateOutsideALargeZoneIsSelected(t *testing.T) {
 	outside := wire.Member{Node: 9}
 	candidates := append(slices.Repeat([]Candidate{{Zone: "a"}}, 8), Candidate{Member: outside, Zone: "b", IsBusy: true})
-	if members, _ := SelectMembers(candidates, 5, 1, 2, "a"); len(members) != 5 || !slices.Contains(members, outside) {
+	if members, _ := largeZoneSelection.SelectMembers(candidates); len(members) != 5 || !slices.Contains(members, outside) {
 		t.Errorf("the members are %v", members)
 	}
 }
@@ -35,7 +37,7 @@ func TestReservedMemberOutsideALargeZoneGetsASecondOne(t *testing.T) {
 	reserved, unreserved := Candidate{Member: wire.Member{Node: 8}, Zone: "b", IsStopReserved: true}, Candidate{Member: wire.Member{Node: 9}, Zone: "b", IsBusy: true}
 	for _, outside := range [][]Candidate{{reserved}, {reserved, unreserved}} {
 		for index := range 9 {
-			members, _ := SelectMembers(slices.Insert(slices.Repeat([]Candidate{{Zone: "a"}}, 8), index, outside...), 5, 1, 1, "a")
+			members, _ := largeZoneSelection.SelectMembers(slices.Insert(slices.Repeat([]Candidate{{Zone: "a"}}, 8), index, outside...))
 			if len(members) != 5 || slices.ContainsFunc(outside, func(candidate Candidate) bool { return !slices.Contains(members, candidate.Member) }) {
 				t.Errorf("with %v at index %d, the members are %v", outside, index, members)
 			}

@@ -2,14 +2,11 @@ package placement
 
 import "math"
 
-// GetDownCount returns the number of nodes that DownShare stands for.
-func GetDownCount(nodeCount int) int { return int(math.Round(float64(nodeCount) * DownShare)) }
-
 // GetRecoveryWaitOdds returns the odds that some shard lacks its recovery quorum after a power loss of the
-// whole cluster, while DownShare of the nodes stay down. Like GetStallOdds, it assumes an attacker who moves.
-func GetRecoveryWaitOdds(nodeCount, shardCount, groupSize int) float64 {
-	population := max(nodeCount-int(float64(nodeCount)*BlockedShare), groupSize)
-	return getAnyOdds(shardCount, GetHypergeometricTail(population, GetDownCount(nodeCount), groupSize, groupSize-GetRecoveryQuorum(groupSize)+1))
+// whole cluster, while the blocked and crashed nodes of faults stay down. Like GetStallOdds, it assumes an attacker who moves.
+func GetRecoveryWaitOdds(nodeCount, shardCount, groupSize int, faults Faults) float64 {
+	population := max(nodeCount-faults.GetBlockedCount(nodeCount), groupSize)
+	return getAnyOdds(shardCount, GetHypergeometricTail(population, faults.GetDownCount(nodeCount), groupSize, groupSize-GetRecoveryQuorum(groupSize)+1))
 }
 
 // getAnyOdds returns the odds that at least one of count independent events occurs.
@@ -22,19 +19,21 @@ func getCopyLossOdds(nodeCount, downCount, copyCount int) float64 {
 	return min(1, GetHypergeometricTail(nodeCount, downCount, copyCount, copyCount))
 }
 
-// GetZoneLossOdds returns the odds that one object has all of its copies in a zone of zoneSize nodes.
-func GetZoneLossOdds(nodeCount, zoneSize, copyCount int) float64 {
-	if GetMinCopiesOutsideZone(nodeCount, zoneSize, copyCount) > 0 {
-		return 0
+// GetZoneLossOdds returns the odds that one object has no reachable copy when the largest zone is lost, CrashedPercent of
+// the other nodes are down, and blockedCount more of them are blocked.
+func (d Dimensions) GetZoneLossOdds(copyCount, blockedCount int) (odds float64) {
+	otherCount, minOutsideCount := d.NodeCount-d.LargestZoneSize, GetMinCopiesOutsideZone(d.NodeCount, d.LargestZoneSize, copyCount)
+	downCount := min(blockedCount+getCrashedCount(otherCount), otherCount)
+	for outsideCount := range copyCount + 1 {
+		odds += getHypergeometricOdds(d.NodeCount, otherCount, copyCount, outsideCount) * getCopyLossOdds(otherCount, downCount, max(outsideCount, minOutsideCount))
 	}
-	return getCopyLossOdds(nodeCount, zoneSize, copyCount)
+	return odds
 }
 
-// GetTargetedLossOdds returns the odds that one object has no reachable copy when DownShare of the nodes are
+// GetTargetedLossOdds returns the odds that one object has no reachable copy when downCount nodes are
 // down. The attacker blocks all of its roots, with blocksRegions also the smallest region around each root,
 // and the other nodes without knowing the seed.
-func GetTargetedLossOdds(nodeCount, copyCount int, blocksRegions bool) float64 {
-	downCount := GetDownCount(nodeCount)
+func GetTargetedLossOdds(nodeCount, downCount, copyCount int, blocksRegions bool) float64 {
 	knownNodeCount, knownCopyCount := rootCount, rootCount
 	if regionSize := nodeCount / 64; blocksRegions && regionSize > 1 {
 		knownNodeCount, knownCopyCount = rootCount*regionSize, 2*rootCount
@@ -43,26 +42,4 @@ func GetTargetedLossOdds(nodeCount, copyCount int, blocksRegions bool) float64 {
 		return 0
 	}
 	return getCopyLossOdds(nodeCount-knownNodeCount, downCount-knownNodeCount, copyCount-knownCopyCount)
-}
-
-// GetZoneMemberLimit returns the most members that SelectMembers takes from one zone while others have candidates.
-func GetZoneMemberLimit(groupSize, zoneCount int) int {
-	_, memberCount := SelectMembers(make([]Candidate, groupSize), groupSize, 1, zoneCount)
-	return memberCount
-}
-
-// GetZoneStallOdds returns the odds that some shard has no majority when one of zoneCount equal zones is lost,
-// and downShare of the other nodes are down. It assumes that every group keeps to GetZoneMemberLimit.
-func GetZoneStallOdds(nodeCount, shardCount, groupSize, zoneCount int, downShare float64) float64 {
-	zoneSize, memberLimit := (nodeCount+zoneCount-1)/zoneCount, GetZoneMemberLimit(groupSize, zoneCount)
-	otherCount, fatalCount := nodeCount-zoneSize, groupSize-GetMajority(groupSize)+1
-	downCount := int(math.Round(float64(otherCount) * downShare))
-	groupOdds := 0.0
-	for drawnCount := range groupSize + 1 {
-		drawOdds := GetHypergeometricTail(nodeCount, zoneSize, groupSize, drawnCount) - GetHypergeometricTail(nodeCount, zoneSize, groupSize, drawnCount+1)
-		// The limit on the other zones can also force members into this one.
-		memberCount := max(min(drawnCount, memberLimit), groupSize-(zoneCount-1)*memberLimit, groupSize-otherCount)
-		groupOdds += max(0, drawOdds) * GetHypergeometricTail(otherCount, downCount, groupSize-memberCount, fatalCount-memberCount)
-	}
-	return getAnyOdds(shardCount, groupOdds)
 }

@@ -95,7 +95,7 @@ func TestSelectMembersKeepsOrderAndRelaxesLimitsOnlyToFillTheGroup(t *testing.T)
 		candidates = append(candidates, Candidate{Member: wire.Member{Node: wire.NodeID(index)}, Host: host, IsBusy: host == "b"})
 	}
 	for size, expected := range map[int][]wire.NodeID{3: {0, 1, 4}, 5: {0, 1, 4, 5, 2}, 7: {0, 1, 4, 5, 2, 3}} {
-		members, preferredCount := SelectMembers(candidates, size, 8, 1)
+		members, preferredCount := Selection{GroupSize: size, HostCount: 8}.SelectMembers(candidates)
 		if actual := (&wire.Descriptor{Members: members}).GetNodes(); !slices.Equal(actual, expected) || preferredCount != min(size, 4) {
 			t.Errorf("size %d selected %v with %d preferred, expected %v", size, actual, preferredCount, expected)
 		}

@@ -27,7 +27,7 @@ func TestGroupSizeFitsEveryNodeCountAndMeetsTheOdds(t *testing.T) {
 		if size < 1 || size > nodeCount || shardCount > nodeCount || shardCount < GetShardCount(nodeCount-1) {
 			t.Fatalf("%d nodes have %d shards and groups of %d", nodeCount, shardCount, size)
 		}
-		if odds := GetStallOdds(nodeCount, shardCount, size); nodeCount >= 64 && (odds > MaxStallOdds || size%2 == 0) {
+		if odds := GetStallOdds(nodeCount, shardCount, size, Faults{}); nodeCount >= 64 && (odds > MaxStallOdds || size%2 == 0) {
 			t.Fatalf("%d nodes have groups of %d, with stall odds of %g", nodeCount, size, odds)
 		}
 	}

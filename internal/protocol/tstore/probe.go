@@ -23,6 +23,7 @@ const (
 type memberDraw struct {
 	directory *directory.Directory
 	roster    *directory.Roster
+	selection placement.Selection
 	race      rpc.Race
 	// probe is the request, apart from IsForZone.
 	probe   wire.ProbeRequest
@@ -41,8 +42,12 @@ func newMemberDraw(endpoint *rpc.Endpoint, shards *directory.Directory, minSize 
 	roster := shards.Catalog.Roster
 	nodes := slices.Clone(roster.Order)
 	endpoint.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	selection := placement.Selection{
+		GroupSize: roster.GroupSize, HostCount: roster.HostCount, Zones: roster.Zones, Turns: roster.ZoneShares.DrawTurns(endpoint.Random),
+	}
+	placement.InterleaveZones(nodes, selection.Turns, roster.GetZone)
 	roster.Zones.PrioritizeOtherZones(nodes, roster.GroupSize*3/2, roster.GetZone, shards.Catalog.IsStopReserved)
-	d := &memberDraw{directory: shards, roster: roster, probe: probe, minSize: minSize, done: done, nodes: nodes}
+	d := &memberDraw{directory: shards, roster: roster, selection: selection, probe: probe, minSize: minSize, done: done, nodes: nodes}
 	d.race = rpc.Race{
 		Class: wire.ClassMaintenance, Delay: 4 * endpoint.RoundTrip.GetTimeout(), Deadline: endpoint.Clock.Now() + statetransfer.PrecopyTimeout,
 		RunRound: d.runRound, OnTimeout: func() { done(nil) },
@@ -81,13 +86,13 @@ func (d *memberDraw) finishIfEnough(isLastRound bool) {
 			})
 		}
 	}
-	candidates = placement.LimitZones(candidates, roster.GroupSize, roster.Nodes)
-	members, preferredCount := placement.SelectMembers(candidates, roster.GroupSize, roster.HostCount, roster.ZoneCount, roster.Zones.LargeZones...)
+	members, preferredCount := d.selection.SelectMembers(candidates)
 	d.exclusiveZones = slices.DeleteFunc(slices.Clone(roster.Zones.LargeZones), func(zone string) bool {
 		return slices.ContainsFunc(members, func(member wire.Member) bool { return roster.GetZone(member.Node) != zone })
 	})
-	hasProbedAll := len(d.replies) == len(d.nodes)
-	isFull := preferredCount == roster.GroupSize || hasProbedAll && len(members) == roster.GroupSize
+	// A distant zone may yet answer, so only an even group ends the draw early.
+	cannotImprove := len(d.replies) == len(d.nodes) && getZoneShortfall(roster, members) == 0
+	isFull := preferredCount == roster.GroupSize || cannotImprove && len(members) == roster.GroupSize
 	if isLastRound || isFull && len(d.exclusiveZones) == 0 {
 		d.race.Finish()
 		if len(members) < d.minSize {
@@ -95,6 +100,10 @@ func (d *memberDraw) finishIfEnough(isLastRound bool) {
 		}
 		d.done(members)
 	}
+}
+
+func getZoneShortfall(roster *directory.Roster, members []wire.Member) int {
+	return roster.ZoneShares.GetShortfall(roster.ListZones((&wire.Descriptor{Members: members}).GetNodes()))
 }
 
 // membershipLoad describes the groups that a node already has.

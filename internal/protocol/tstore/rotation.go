@@ -15,6 +15,8 @@ import (
 const (
 	// rotationRetryDelay separates the attempts of one leader.
 	rotationRetryDelay = 500 * time.Millisecond
+	// minRebalanceInterval separates the draws whose only purpose is a more even group. Each reserves memberships.
+	minRebalanceInterval = 5 * time.Second
 	// joinedNodeTimeout is how long a group probes an added node before it rotates without it.
 	joinedNodeTimeout = 2 * missingTimeout
 )
@@ -37,7 +39,7 @@ type rotation struct {
 	// isFrozen points to Store.IsLayoutFrozen.
 	isFrozen *bool
 
-	nextAttemptAt time.Duration
+	nextAttemptAt, nextRebalanceAt time.Duration
 	// race is the probe or the pre-copy. It continues after this member's term, until another member leads.
 	race      *rpc.Race
 	isSealing bool
@@ -75,12 +77,19 @@ func (r *rotation) startIfDue() {
 		r.precopyState(r.plan, true)
 	case r.schedule.isDue():
 		r.nextAttemptAt = now + rotationRetryDelay
-		r.drawSuccessor()
+		r.drawSuccessor(func([]wire.Member) bool { return true })
+	case now >= r.nextRebalanceAt && r.schedule.canRebalance():
+		// Each such rotation lowers the shortfall, so it needs no minimum age to bound their rate.
+		r.nextRebalanceAt = now + minRebalanceInterval
+		r.drawSuccessor(func(members []wire.Member) bool {
+			return getZoneShortfall(r.directory.Catalog.Roster, members) < r.zones.getShortfall()
+		})
 	}
 }
 
 // drawSuccessor reads DrawnAt and Order before it draws, so the successor never claims to follow a cutoff that it precedes.
-func (r *rotation) drawSuccessor() {
+// It discards members for which isAcceptable is false.
+func (r *rotation) drawSuccessor(isAcceptable func([]wire.Member) bool) {
 	plan := wire.PrecopyNotice{DrawnAt: r.endpoint.GetPlacementTime(r.descriptor.DrawnAt), Order: r.schedule.getSuccessorOrder()}
 	minSize := r.getMinSuccessorSize()
 	minReplyCount := minSize
@@ -95,7 +104,7 @@ func (r *rotation) drawSuccessor() {
 		if plan.Members = members; len(members) < minSize {
 			plan.Members, plan.RetainedCount = r.completeSuccessor(members)
 		}
-		if plan.Members != nil {
+		if plan.Members != nil && isAcceptable(plan.Members) {
 			r.precopyState(plan, false)
 		}
 	})

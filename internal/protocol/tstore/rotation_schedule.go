@@ -53,10 +53,15 @@ func (s *rotationSchedule) isDue() bool {
 	case s.machine.state.Metadata.DivergedEpoch == s.address.Epoch:
 		return true
 	case s.getAge() < minAgeWhenMissing:
-	case (restartedCount+missingCount)*unhealthyDivisor >= len(s.nodes), s.zoneProber.hasCandidate(), s.needsLaterVoters():
+	case (restartedCount+missingCount)*unhealthyDivisor >= len(s.nodes), s.zoneProber.canEndIsolation(), s.needsLaterVoters():
 		return true
 	}
 	return s.isScheduled()
+}
+
+// canRebalance reports that a successor may be more even than this group.
+func (s *rotationSchedule) canRebalance() bool {
+	return s.zoneProber.hasCandidate() && !s.zoneProber.canEndIsolation()
 }
 
 // isScheduled reports that the epoch has ended, or that an administrator has requested a rotation.

@@ -8,10 +8,10 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// zoneProbeCount is the number of nodes that a leader without a member outside a critical zone probes each second.
+// zoneProbeCount is the number of nodes that a leader that lacks members outside a zone probes each second.
 const zoneProbeCount = 3
 
-// zoneProber lets a leader find out whether a rotation could add a member outside a critical zone.
+// zoneProber lets a leader find out whether a rotation could add a member outside a zone that has too many.
 type zoneProber struct {
 	*membership
 	raft  *raftNode
@@ -20,11 +20,13 @@ type zoneProber struct {
 	onBetterLeader func()
 
 	probe *rpc.Race
-	// candidateExpiry is in the future while a node outside the critical zones is known to accept a membership.
+	// candidateExpiry is in the future while such a node is known to accept a membership.
 	candidateExpiry time.Duration
 }
 
 func (p *zoneProber) hasCandidate() bool { return p.endpoint.Clock.Now() < p.candidateExpiry }
+
+func (p *zoneProber) canEndIsolation() bool { return p.hasCandidate() && p.zones.hasIsolatedZone() }
 
 // probeOtherZones looks for a node that can end the isolation of a zone. It reserves no membership, so that an
 // outage of the other zones causes neither rotations nor busy nodes. A random member probes the same nodes, and
@@ -32,7 +34,7 @@ func (p *zoneProber) hasCandidate() bool { return p.endpoint.Clock.Now() < p.can
 func (p *zoneProber) probeOtherZones() {
 	zone, isIsolated := p.zones.findIsolatedZone()
 	if !isIsolated {
-		p.probeMissingZones()
+		p.probeUnfilledZones()
 		return
 	}
 	if p.probe.IsRunning() {
@@ -63,19 +65,20 @@ func (p *zoneProber) probeOtherZones() {
 	})
 }
 
-// probeMissingZones makes a shrunken group with a critical zone rotate once a further node outside it accepts. The
-// loss of that zone would otherwise stop the shard for the rest of the epoch, although all other nodes have returned.
-func (p *zoneProber) probeMissingZones() {
-	zones, roster := p.zones.getCriticalZones(), p.directory.Catalog.Roster
-	if len(zones) == 0 || len(p.nodes) >= roster.GroupSize {
+// probeUnfilledZones looks for a node that would make an uneven group more even. A group that was drawn without a zone
+// does not survive the loss of another, so it must rotate as soon as that zone has returned.
+func (p *zoneProber) probeUnfilledZones() {
+	if p.zones.getShortfall() == 0 {
 		p.candidateExpiry = 0
 		return
 	}
 	if p.probe.IsRunning() {
 		return
 	}
+	roster := p.zones.roster
+	zones := roster.ZoneShares.ListUnfilledZones(p.zones.memberZones)
 	nodes := p.drawZoneCandidates(func(node wire.NodeID) bool {
-		return slices.Contains(p.nodes, node) || slices.Contains(zones, roster.GetZone(node))
+		return slices.Contains(p.nodes, node) || !slices.Contains(zones, roster.GetZone(node))
 	})
 	p.probe = p.startZoneProbe(nodes, false, func(_ wire.NodeID, body wire.Value) {
 		if _, isAccepted := body.(*wire.ProbeReply); isAccepted {

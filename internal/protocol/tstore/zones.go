@@ -12,22 +12,29 @@ type zoneLayout struct {
 	*membership
 	leader *leader
 
-	// memberZones, which is indexed by member, and criticalZones are computed from roster.
+	// memberZones, which is indexed by member, and the fields after it are computed from roster.
 	roster        *directory.Roster
 	memberZones   []string
 	criticalZones []string
+	shortfall     int
 }
 
-// getCriticalZones also updates the other fields, if the roster has changed.
-func (z *zoneLayout) getCriticalZones() []string {
+func (z *zoneLayout) updateFromRoster() {
 	if roster := z.directory.Catalog.Roster; z.roster != roster {
-		z.roster, z.memberZones = roster, make([]string, len(z.nodes))
-		for member, node := range z.nodes {
-			z.memberZones[member] = roster.GetZone(node)
-		}
-		z.criticalZones = roster.Zones.ListCriticalZones(z.memberZones)
+		z.roster, z.memberZones = roster, roster.ListZones(z.nodes)
+		z.criticalZones, z.shortfall = roster.Zones.ListCriticalZones(z.memberZones), roster.ZoneShares.GetShortfall(z.memberZones)
 	}
+}
+
+func (z *zoneLayout) getCriticalZones() []string {
+	z.updateFromRoster()
 	return z.criticalZones
+}
+
+// getShortfall is zero unless the group has too few members outside some zone.
+func (z *zoneLayout) getShortfall() int {
+	z.updateFromRoster()
+	return z.shortfall
 }
 
 // isOutsideZone is false for a member that has left the roster.

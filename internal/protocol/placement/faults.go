@@ -1,0 +1,62 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+)
+
+const (
+	// DefaultBlockedPercent of the nodes may be blocked in every cluster, while CrashedPercent more are down.
+	DefaultBlockedPercent, CrashedPercent = 10, 2
+	// MaxBlockedPercent keeps the nodes that are down below the 30% at which a node suspects its own network.
+	MaxBlockedPercent = 20
+	// MaxGroupSize bounds the cost of a barrier, a write and a rotation, which all grow with the group.
+	MaxGroupSize = 127
+)
+
+// Faults are the simultaneous faults that the groups are sized for. The zero value is the default.
+type Faults struct {
+	// BlockedPercent, unless zero, replaces DefaultBlockedPercent.
+	BlockedPercent int
+	// HasZoneLoss adds the loss of any one zone.
+	HasZoneLoss bool
+}
+
+// GetBlockedPercent applies the default, and the limits that CheckRange enforces.
+func (f Faults) GetBlockedPercent() int {
+	return min(max(f.BlockedPercent, DefaultBlockedPercent), MaxBlockedPercent)
+}
+
+// IsDefault reports that f equals the zero value in effect.
+func (f Faults) IsDefault() bool {
+	return f.GetBlockedPercent() == DefaultBlockedPercent && !f.HasZoneLoss
+}
+
+// CheckRange returns an error if BlockedPercent is neither zero nor within its limits.
+func (f Faults) CheckRange() error {
+	if cmp.Or(f.BlockedPercent, DefaultBlockedPercent) != f.GetBlockedPercent() {
+		return fmt.Errorf("the blocked share is %d%%, and must be from %d%% to %d%%", f.BlockedPercent, DefaultBlockedPercent, MaxBlockedPercent)
+	}
+	return nil
+}
+
+// String names the faults.
+func (f Faults) String() string {
+	if f.HasZoneLoss {
+		return fmt.Sprintf("%d%% blocked, %d%% crashed and a lost zone", f.GetBlockedPercent(), CrashedPercent)
+	}
+	return fmt.Sprintf("%d%% blocked and %d%% crashed", f.GetBlockedPercent(), CrashedPercent)
+}
+
+// GetBlockedCount rounds down.
+func (f Faults) GetBlockedCount(nodeCount int) int { return nodeCount * f.GetBlockedPercent() / 100 }
+
+func getCrashedCount(nodeCount int) int { return scalePercent(nodeCount, CrashedPercent) }
+
+// GetDownCount returns the number of nodes that are blocked or crashed.
+func (f Faults) GetDownCount(nodeCount int) int {
+	return scalePercent(nodeCount, f.GetBlockedPercent()+CrashedPercent)
+}
+
+func scalePercent(count, percent int) int { return int(math.Round(float64(count*percent) / 100)) }
