@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -45,8 +46,9 @@ type driverResult struct {
 
 type driver func(driverCall) driverResult
 
-func startGoDriver(t *testing.T, endpoint, token string) driver {
-	store, err := client.New(client.Config{Endpoints: []string{endpoint}, Token: token})
+// startGoDriver takes a comma-separated list of endpoints.
+func startGoDriver(t *testing.T, endpoints, token string) driver {
+	store, err := client.New(client.Config{Endpoints: strings.Split(endpoints, ","), Token: token})
 	requireNoError(t, err)
 	t.Cleanup(store.Close)
 	return func(call driverCall) driverResult {

@@ -174,7 +174,9 @@ func (handler *Handler) serveReadiness(request *listener.Request) listener.Respo
 		return listener.NewProblemResponse(publicapi.ErrNotReady)
 	}
 	result := handler.serveLiveness(request)
-	if !status.IsReady || request.Connection.IsDraining() {
+	if !status.IsReady && status.FormatMismatch != "" {
+		result = listener.NewProblemResponse(publicapi.ErrNotReady.WithDetail("%s", status.FormatMismatch))
+	} else if !status.IsReady || request.Connection.IsDraining() {
 		result = listener.NewProblemResponse(publicapi.ErrNotReady)
 	}
 	result.ExtraHeaders = append(result.ExtraHeaders, listener.Header{Name: publicapi.NodeIDHeader, Value: strconv.Itoa(int(status.ID))})
