@@ -73,7 +73,7 @@ func (client *Client) readBatch(ctx context.Context, missing []batchKey, release
 	_, err := call.awaitAnswer(func(reply *reply) bool {
 		var response publicapi.BatchResponse
 		if reply.status != http.StatusOK || json.Unmarshal(reply.body, &response) != nil {
-			if reply.status == 0 && call.download.getLeadingSize() > 0 && !errors.Is(reply.networkError, errDuplicateDownload) &&
+			if reply.status == 0 && call.downloadCount.Load() > 0 && !errors.Is(reply.networkError, errDuplicateDownload) &&
 				time.Since(requestChangedAt) > minTruncationDelay {
 				// The response may be too large for the transfer timeout.
 				maxKeyCount = (min(maxKeyCount, len(missing)) + 1) / 2

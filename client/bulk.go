@@ -118,7 +118,7 @@ func (client *Client) sendBulk(ctx context.Context, bulk bulkRequest) error {
 			if reply.isRejection() || reply.problem != nil && reply.problem.Is(bulk.finalProblem) {
 				return reply.problem
 			}
-			if bulk.checkDownload != nil && call.download.getLeadingSize() > 0 {
+			if bulk.checkDownload != nil && call.downloadCount.Load() > 0 {
 				if err := bulk.checkDownload(); err != nil {
 					return err
 				}

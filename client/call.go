@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
@@ -24,8 +26,10 @@ type call struct {
 	// wakeups ends the wait for timer.
 	wakeups chan struct{}
 	// stopped is closed when the owner has its result.
-	stopped  chan struct{}
-	download downloadProgress
+	stopped chan struct{}
+	// client.mutex guards downloads. downloadCount counts the responses that have arrived in several parts.
+	downloads     hedging.Downloads
+	downloadCount atomic.Int32
 	// pendingCount counts the attempts whose replies awaitReply has not returned yet.
 	pendingCount        int
 	answer, lastFailure *reply
@@ -128,7 +132,7 @@ func (call *call) startDueAttempts() time.Duration {
 	client := call.client
 	client.mutex.Lock()
 	now, firstIndex := client.getTime(), len(call.attempts)
-	call.policy.RestartRound(call.download.getLastProgress(client.linkSample))
+	call.policy.ReviewDownloads(&call.downloads, call.deadline.Sub(client.createdAt), now)
 	for url, isDue := call.policy.StartAttempt(now); isDue; url, isDue = call.policy.StartAttempt(now) {
 		if client.counters.Attempts++; call.pendingCount > 0 {
 			client.counters.Hedges++
@@ -186,7 +190,7 @@ func (call *call) isStopped() bool {
 }
 
 func (call *call) isCurrentAttempt(attempt *reply) bool {
-	return attempt.index < len(call.attempts) && call.attempts[attempt.index] == attempt
+	return call.request != nil && attempt.index < len(call.attempts) && call.attempts[attempt.index] == attempt
 }
 
 // updatePolicy does nothing for an attempt from before replaceRequest.
@@ -202,8 +206,8 @@ func (call *call) recordAnswer(answer *reply) {
 	call.answer = answer
 	call.updatePolicy(answer, func(now time.Duration) {
 		call.policy.RecordAnswer(answer.index, now)
-		if sample, isFound := call.download.getLinkSample(); isFound {
-			call.client.linkSample = sample
+		if url, isDue := call.client.selector.StartZoneProbe(call.class, now); isDue {
+			go call.client.measureRoundTrip(call.client.getEndpoint(url))
 		}
 	})
 }
@@ -218,11 +222,13 @@ func (call *call) recordFailure(failure *reply) {
 	}
 	call.updatePolicy(failure, func(now time.Duration) {
 		switch {
+		case errors.Is(failure.networkError, errDuplicateDownload):
+			call.policy.RecordAbort(failure.index, now)
 		case failure.isDeclined():
 			call.policy.RecordDecline(failure.index, now)
 		case failure.isShardFull():
 			// This Retry-After applies to the write, and not to the node.
-			call.policy.RecordFailure(failure.index, now, 0)
+			call.policy.RecordError(failure.index, now, failure.getShard())
 			call.policy.RestartRound(now + failure.retryAfter)
 		case failure.isClusterOverloaded:
 			call.policy.RecordClusterOverload(failure.index, now, failure.retryAfter)
@@ -230,8 +236,10 @@ func (call *call) recordFailure(failure *reply) {
 			call.policy.RecordOverloadAlert(failure.index, now)
 		case failure.status == 0:
 			call.policy.RecordConnectionFailure(failure.index, now)
+		case failure.retryAfter > 0:
+			call.policy.RecordRefusal(failure.index, now, failure.retryAfter)
 		default:
-			call.policy.RecordFailure(failure.index, now, failure.retryAfter)
+			call.policy.RecordError(failure.index, now, failure.getShard())
 		}
 	})
 }

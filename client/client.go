@@ -92,10 +92,6 @@ type Client struct {
 	counters     Counters
 	refreshAt    time.Duration
 	refreshTimer *time.Timer
-	// No download causes a probe before nextLinkProbeAt.
-	nextLinkProbeAt time.Duration
-	// linkSample is the latest download that has shown a rate which the link can carry.
-	linkSample download
 }
 
 // New opens no connection and starts no goroutine. With an EndpointList, its cost does not depend on the number of nodes.
@@ -124,6 +120,9 @@ func New(config Config) (client *Client, err error) {
 		config: config, resolver: resolver, createdAt: time.Now(), list: list, endpoints: map[string]*endpoint{},
 		selector: hedging.NewSelector(list.urls, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		reads:    hedging.NewReadClass(), writes: hedging.NewWriteClass(),
+	}
+	if list.urlsByZone != nil {
+		client.selector.SetNodes(list.urls, list.urlsByZone)
 	}
 	client.cluster.needsMajority = len(list.urls) > 1
 	if err := client.cluster.setID(cmp.Or(config.ClusterID, list.clusterID, publicapi.GetTokenClusterID(config.Token))); err != nil {

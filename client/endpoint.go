@@ -3,7 +3,6 @@ package client
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -52,20 +51,26 @@ func (endpoint *endpoint) send(call *call, reply *reply, timeout time.Duration) 
 		return
 	}
 	defer func() { <-endpoint.slots }()
-	startedAt, requestedAt := time.Now(), endpoint.client.getTime()
-	connection, err := endpoint.acquireConnection(call, timeout)
-	if err != nil {
-		reply.networkError, reply.isUnsent = err, true
-		return
+	startedAt := time.Now()
+	if opened := endpoint.acquireConnection(call, reply, timeout); opened.err != nil {
+		reply.networkError, reply.isUnsent = opened.err, true
+	} else {
+		opened.endpoint.exchangeRequest(call, reply, opened.connection, startedAt, timeout)
 	}
+}
+
+func (endpoint *endpoint) exchangeRequest(call *call, reply *reply, connection net.Conn, startedAt time.Time, timeout time.Duration) {
 	httpRequest, httpResponse := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(httpRequest)
 	defer fasthttp.ReleaseResponse(httpResponse)
 	endpoint.encodeRequest(reply, httpRequest)
 	stopAbort := reply.closeOnAbort(connection)
-	if err = connection.SetDeadline(startedAt.Add(timeout)); err == nil {
+	err := connection.SetDeadline(startedAt.Add(timeout))
+	if err == nil {
 		attempt := endpoint.pending.addAttempt(call, reply, connection)
-		err = exchangeMessages(&downloadReader{source: connection, call: call, url: endpoint.url, download: download{requestedAt: requestedAt}}, connection, httpRequest, httpResponse, cmp.Or(reply.request.maxResponseSize, maxResponseSize))
+		reader := &downloadReader{source: connection, call: call, header: &httpResponse.Header}
+		err = exchangeMessages(reader, connection, httpRequest, httpResponse, cmp.Or(reply.request.maxResponseSize, maxResponseSize))
+		reader.recordEnd()
 		endpoint.pending.removeAttempt(attempt, err == nil)
 	}
 	if !stopAbort() || err != nil || httpRequest.ConnectionClose() || httpResponse.ConnectionClose() || httpResponse.StatusCode() == fasthttp.StatusSwitchingProtocols {
@@ -108,35 +113,24 @@ func (endpoint *endpoint) acquireSlot(call *call, reply *reply) bool {
 	}
 }
 
-func (endpoint *endpoint) acquireConnection(call *call, timeout time.Duration) (connection net.Conn, err error) {
+// acquireConnection returns a connection to endpoint, or to another that has won a race for attempt.
+func (endpoint *endpoint) acquireConnection(call *call, attempt *reply, timeout time.Duration) dialResult {
 	if startedAt, isFound := endpoint.pending.findStalledStart(); isFound {
 		endpoint.pool.closeConnectionsIdleSince(startedAt)
 	}
-	if connection = endpoint.pool.takeConnection(); connection != nil {
-		return connection, nil
+	if connection := endpoint.pool.takeConnection(); connection != nil {
+		return dialResult{endpoint: endpoint, connection: connection}
 	}
-	if connection, err = endpoint.dialNode(call, timeout); err != nil {
-		return nil, err
-	}
-	if !call.isStopped() {
-		return connection, nil
+	opened := call.openConnection(endpoint, attempt, timeout)
+	if opened.err != nil || !call.isStopped() {
+		return opened
 	}
 	if endpoint.client.config.DisableKeepAlives {
-		_ = connection.Close()
+		_ = opened.connection.Close()
 	} else {
-		endpoint.pool.releaseConnection(connection)
+		opened.endpoint.pool.releaseConnection(opened.connection)
 	}
-	return nil, errCallStopped
-}
-
-// dialNode gives a hedge another address of the name than the attempts that its call still waits for.
-func (endpoint *endpoint) dialNode(call *call, timeout time.Duration) (net.Conn, error) {
-	for _, connection := range endpoint.pending.listConnections(call) {
-		endpoint.dialer.AvoidAddress(connection.RemoteAddr().String())
-	}
-	ctx, cancel := context.WithTimeout(endpoint.client.lifetime, timeout)
-	defer cancel()
-	return endpoint.dialer.Dial(ctx)
+	return dialResult{err: errCallStopped}
 }
 
 // isOverloadAlert reports whether a node has ended a handshake with publicapi.OverloadAlert. crypto/tls returns a received

@@ -19,6 +19,8 @@ type EndpointList struct {
 	version, digest uint64
 	// urls is sorted, distinct and not empty.
 	urls []string
+	// urlsByZone partitions urls into such slices. It is nil for a list with one zone.
+	urlsByZone [][]string
 	// plaintextError is not nil if some URL would carry a token over a network in plain text.
 	plaintextError error
 }
@@ -47,6 +49,37 @@ func NewEndpointList(clusterID string, urls []string) (list *EndpointList, err e
 	return list, nil
 }
 
+// NewZonedEndpointList is NewEndpointList for the URLs of each zone. A client prefers the zones that are near to it.
+func NewZonedEndpointList(clusterID string, urlsByZone [][]string) (*EndpointList, error) {
+	list, err := NewEndpointList(clusterID, slices.Concat(urlsByZone...))
+	if err != nil {
+		return nil, err
+	}
+	return list, list.assignZones(urlsByZone)
+}
+
+// assignZones ignores a URL that is not in the list. The URLs of no zone form another.
+func (list *EndpointList) assignZones(urlsByZone [][]string) error {
+	zoneNumbers := map[string]int{}
+	for index, urls := range urlsByZone {
+		for _, text := range urls {
+			base, err := publicapi.ParseBaseURL(text)
+			if err != nil {
+				return fmt.Errorf("invalid endpoint in zone %d: %w", index, err)
+			}
+			zoneNumbers[base.String()] = index + 1
+		}
+	}
+	zones := make([][]string, len(urlsByZone)+1)
+	for _, url := range list.urls {
+		zones[zoneNumbers[url]] = append(zones[zoneNumbers[url]], url)
+	}
+	if zones = slices.DeleteFunc(zones, func(urls []string) bool { return urls == nil }); len(zones) > 1 {
+		list.urlsByZone = zones
+	}
+	return nil
+}
+
 // ParseEndpointList decodes the output of "shiftkv endpoints export", or of MarshalJSON.
 func ParseEndpointList(content []byte) (*EndpointList, error) {
 	var document publicapi.EndpointList
@@ -61,11 +94,19 @@ func ParseEndpointList(content []byte) (*EndpointList, error) {
 	if document.ClusterID == "" {
 		return nil, errors.New("the endpoint list has no cluster_id")
 	}
+	urlsByZone, err := document.ExpandZones()
+	if err != nil {
+		return nil, err
+	}
 	list, err := NewEndpointList(document.ClusterID, urls)
 	if err == nil {
-		list.version, list.digest = document.Version, document.Digest
+		err = list.assignZones(urlsByZone)
 	}
-	return list, err
+	if err != nil {
+		return nil, err
+	}
+	list.version, list.digest = document.Version, document.Digest
+	return list, nil
 }
 
 // GetClusterID returns 32 hexadecimal digits, or "" if the list names no cluster.
@@ -76,5 +117,5 @@ func (list *EndpointList) GetURLs() []string { return slices.Clone(list.urls) }
 
 // MarshalJSON implements json.Marshaler.
 func (list *EndpointList) MarshalJSON() ([]byte, error) {
-	return json.Marshal(publicapi.NewEndpointList(list.clusterID, list.version, list.urls))
+	return json.Marshal(publicapi.NewEndpointList(list.clusterID, list.version, list.urls, list.urlsByZone))
 }

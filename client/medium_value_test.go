@@ -15,13 +15,6 @@ import (
 
 func (link sharedLink) sendPackets(packetCount int) behaviour {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodHead {
-			// A probe arrives after 1 ms, and waits for the packet in progress.
-			time.Sleep(millisecond)
-			link.turn <- struct{}{}
-			<-link.turn
-			return
-		}
 		writer.Header().Set("ETag", `"7"`)
 		writer.Header().Set(publicapi.SizeHeader, strconv.Itoa(packetCount*packetSize))
 		for index := 0; index < packetCount && request.Context().Err() == nil; index++ {

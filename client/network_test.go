@@ -24,6 +24,8 @@ type fakeNetwork struct {
 	// dialError, unless nil, fails every dial.
 	dialError   error
 	readTimeout time.Duration
+	// getDialDelay, unless nil, returns the time that a node takes to accept a connection.
+	getDialDelay func(node int) time.Duration
 
 	mutex     sync.Mutex
 	requests  []receivedRequest
@@ -73,7 +75,16 @@ func startFakeNetwork(t *testing.T, nodeCount int, script func(receivedRequest) 
 	return network
 }
 
-func (network *fakeNetwork) dial(ctx context.Context, _, _ string) (net.Conn, error) {
+func (network *fakeNetwork) dial(ctx context.Context, _, address string) (net.Conn, error) {
+	if network.getDialDelay != nil {
+		var node int
+		_, _ = fmt.Sscanf(address, "node%d", &node)
+		select {
+		case <-time.After(network.getDialDelay(node)):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 	if network.dialError != nil {
 		return nil, network.dialError
 	}
@@ -136,6 +147,8 @@ func (network *fakeNetwork) runReads(count int, interval time.Duration) []time.D
 const (
 	testClusterID = "0123456789abcdef0123456789abcdef"
 	millisecond   = time.Millisecond
+	// blockedDialDelay outlasts every dial.
+	blockedDialDelay = time.Hour
 )
 
 var errRefused = errors.New("connection refused")

@@ -78,7 +78,7 @@ func (pending *pendingAttempts) expireReplacedAttempts(waitingCall *call) {
 		!slices.ContainsFunc(pending.attempts, func(attempt *pendingAttempt) bool { return !attempt.isReplaceable })
 	for _, attempt := range pending.attempts {
 		attempt.isReplaced = attempt.isReplaced || attempt.isReplaceable && attempt.call == waitingCall
-		if isStalled && attempt.isReplaced && !attempt.startedAt.After(pending.lastRequestAt) && attempt.call.download.getLeadingSize() == 0 {
+		if isStalled && attempt.isReplaced && !attempt.startedAt.After(pending.lastRequestAt) && attempt.call.downloadCount.Load() == 0 {
 			_ = attempt.connection.SetDeadline(attempt.startedAt) // A closed connection ends the attempt too.
 		}
 	}

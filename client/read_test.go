@@ -99,7 +99,7 @@ func TestBusyClusterIsNotAmplifiedAndReadsEndByTheirDeadline(t *testing.T) {
 func TestRetryAfterIsHonoured(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		script := []behaviour{sendProblem(publicapi.ErrOverloaded, ""), sendValue}
-		network := startFakeNetwork(t, 1, func(request receivedRequest) behaviour { return script[request.index] })
+		network := startFakeNetwork(t, 1, func(request receivedRequest) behaviour { return script[min(request.index, 1)] })
 		if latencies := network.runReads(1, 0); len(latencies) != 1 || latencies[0] < time.Second || latencies[0] > 1400*millisecond {
 			t.Errorf("expected one read of 1s to 1.4s, got %v", latencies)
 		}

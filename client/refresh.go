@@ -65,7 +65,7 @@ func (client *Client) adoptList(list *EndpointList) (isAdopted bool, err error) 
 		return false, nil
 	}
 	client.list = list
-	client.selector.SetNodes(list.urls)
+	client.selector.SetNodes(list.urls, list.urlsByZone)
 	for url, endpoint := range client.endpoints {
 		if _, isListed := slices.BinarySearch(list.urls, url); !isListed {
 			endpoint.pool.close()

@@ -81,7 +81,7 @@ func TestEndpointListRoundTripsAndIsCompact(t *testing.T) {
 	for index := range 4096 {
 		urls = append(urls, fmt.Sprintf("https://kv%d.zone2.test:7000", index), fmt.Sprintf("https://n%04d.test", index))
 	}
-	content, _ := json.Marshal(publicapi.NewEndpointList(testClusterID, 1, urls))
+	content, _ := json.Marshal(publicapi.NewEndpointList(testClusterID, 1, urls, nil))
 	list, err := ParseEndpointList(append([]byte("\ufeff"), content...))
 	if slices.Sort(urls); err != nil || !slices.Equal(list.GetURLs(), urls) || len(content) > 400 {
 		t.Fatalf("the list %s is too long or has other URLs; error: %v", content, err)

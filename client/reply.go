@@ -65,6 +65,14 @@ func (reply *reply) isShardFull() bool {
 	return reply.problem != nil && reply.problem.Type == publicapi.ErrShardFull.Type
 }
 
+// getShard returns the shard that an error names, or zero.
+func (reply *reply) getShard() int {
+	if reply.problem == nil {
+		return 0
+	}
+	return reply.problem.Shard
+}
+
 func (reply *reply) isDeclined() bool {
 	return reply.problem != nil && reply.problem.Type == publicapi.ErrHedgeDeclined.Type
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 func reportClusterOverload(retryAfter string) behaviour {
@@ -192,22 +191,49 @@ func TestConcurrentReadsAfterALastingOutageAreAnsweredInTime(t *testing.T) {
 	}
 }
 
+// No connection opens during the outage. Afterwards the first two nodes that the client asks do not respond.
 func TestFirstReadAfterALastingOutageHedgesAroundBlockedNodes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var firstAnsweredIndex atomic.Int64
-		firstAnsweredIndex.Store(math.MaxInt64)
-		network := startFakeNetwork(t, 100, func(request receivedRequest) behaviour {
-			if int64(request.index) < firstAnsweredIndex.Load() {
-				return dropRequest
+	for _, interval := range []time.Duration{20 * millisecond, 500 * millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			network := startFakeNetwork(t, 100, func(request receivedRequest) behaviour {
+				if request.index < 2 {
+					return dropRequest
+				}
+				return sendValue
+			})
+			endsAt := time.Now().Add(12 * time.Second)
+			network.getDialDelay = func(int) time.Duration {
+				if time.Now().Before(endsAt) {
+					return blockedDialDelay
+				}
+				return 0
 			}
-			return sendValue
+			go network.runReads(int(12*time.Second/interval), interval)
+			time.Sleep(time.Until(endsAt))
+			if readCount := int(10 * time.Second / interval); len(network.runReads(readCount, interval)) != readCount {
+				t.Errorf("with a read every %v, some missed 2 s after the outage", interval)
+			}
 		})
-		network.runReads(24, 500*millisecond)
-		firstAnsweredIndex.Store(int64(len(network.getRequests()) + 2))
-		ctx, cancel := context.WithTimeout(t.Context(), network.readTimeout)
-		defer cancel()
-		_, err := network.client.Get(ctx, "key")
-		knownbug.ExpectFailure(t, "bug-throttled-read-does-not-hedge", err)
+	}
+}
+
+func TestStalledClientSendsProbesInsteadOfEveryRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		network := startFakeNetwork(t, 100, func(receivedRequest) behaviour {
+			return respondAfter(time.Until(startedAt.Add(1800*millisecond)), sendValue)
+		})
+		const readCount = 18
+		answeredCount, stalledCount := len(network.runReads(readCount, 100*millisecond)), 0
+		for _, request := range network.getRequests() {
+			if age := request.receivedAt.Sub(startedAt); age > 600*millisecond && age < 1200*millisecond {
+				stalledCount++
+			}
+		}
+		// The first read has two hedges in that time.
+		if answeredCount != readCount || stalledCount > 4 {
+			t.Errorf("%d of %d reads were answered, with %d attempts from 0.6 to 1.2 s, expected all with at most 4", answeredCount, readCount, stalledCount)
+		}
 	})
 }
 
@@ -244,23 +270,26 @@ func TestErrorResponseBetweenTwoTimeoutsPreventsThrottling(t *testing.T) {
 	})
 }
 
-// Reads of a lost shard spend the retries down to the reserve. The next read is of another shard, and its first three nodes
-// cannot reach their peers.
+// Reads of shard 1 spend its retries. The first nodes of the next read cannot reach their peers.
 func TestReadAfterAnErrorRetriesAlthoughAShardIsLost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var firstAnsweredIndex atomic.Int64
-		firstAnsweredIndex.Store(math.MaxInt64)
-		network := startFakeNetwork(t, 100, func(request receivedRequest) behaviour {
-			if int64(request.index) < firstAnsweredIndex.Load() {
-				return sendProblem(publicapi.ErrUnavailable, "")
+	for nextShard, errorCount := range map[int]int{1: 3, 2: 11} {
+		synctest.Test(t, func(t *testing.T) {
+			var firstAnsweredIndex, shard atomic.Int64
+			firstAnsweredIndex.Store(math.MaxInt64)
+			shard.Store(1)
+			network := startFakeNetwork(t, 100, func(request receivedRequest) behaviour {
+				if int64(request.index) < firstAnsweredIndex.Load() {
+					problem := *publicapi.ErrUnavailable
+					problem.Shard = int(shard.Load())
+					return sendProblem(&problem, "")
+				}
+				return sendValue
+			})
+			network.runReads(4, network.readTimeout)
+			firstAnsweredIndex.Store(int64(len(network.getRequests()) + errorCount))
+			if shard.Store(int64(nextShard)); len(network.runReads(1, 0)) != 1 {
+				t.Errorf("a read of shard %d got no answer after %d errors", nextShard, errorCount)
 			}
-			return sendValue
 		})
-		network.runReads(4, network.readTimeout)
-		firstAnsweredIndex.Store(int64(len(network.getRequests()) + 3))
-		ctx, cancel := context.WithTimeout(t.Context(), network.readTimeout)
-		defer cancel()
-		_, err := network.client.Get(ctx, "key")
-		knownbug.ExpectFailure(t, "bug-lost-shard-spends-retries", err)
-	})
+	}
 }

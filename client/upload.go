@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 )
 
@@ -15,16 +14,15 @@ import (
 func (call *call) reviewUploads(now time.Duration) {
 	probedIndexes, abortedIndexes := call.policy.ReviewUploads(now)
 	for _, index := range probedIndexes {
-		go call.probeNode(call.attempts[index])
+		go call.probeUpload(call.attempts[index], call.attempts[index].endpoint)
 	}
 	for _, index := range abortedIndexes {
 		call.attempts[index].abortUpload()
 	}
 }
 
-func (call *call) probeNode(attempt *reply) {
-	probe := &reply{request: &request{method: http.MethodHead, target: publicapi.LivenessPath + "?upload=" + attempt.uploadID}, endpoint: attempt.endpoint}
-	attempt.endpoint.send(call, probe, hedging.ProbeTimeout)
+func (call *call) probeUpload(attempt *reply, endpoint *endpoint) {
+	probe := call.sendProbe(endpoint, "?upload="+attempt.uploadID)
 	call.client.mutex.Lock()
 	defer call.client.mutex.Unlock()
 	if probe.status == http.StatusOK && call.isCurrentAttempt(attempt) {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 func TestExclusiveUploadEndsWhenItsNodeStopsAnswering(t *testing.T) {
@@ -114,7 +113,9 @@ func TestSlowUploadWithMoreProgressIsKept(t *testing.T) {
 }
 
 func TestVerySlowHedgeIsKeptIfProbesReportNoProgress(t *testing.T) {
-	knownbug.ExpectFailure(t, "bug-exclusive-upload-keeps-slow-node", putThroughFloodedNode(t, 9*time.Second))
+	if err := putThroughFloodedNode(t, 9*time.Second); err != nil {
+		t.Error(err)
+	}
 }
 
 // putThroughFloodedNode starts at a node that answers probes, but never receives the whole upload.

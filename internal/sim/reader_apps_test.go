@@ -87,13 +87,13 @@ func (f *fixture) sendAppRead(app *readerApp, read appRead, done func(time.Durat
 				case errors.Is(err, errHedgeDeclined):
 					call.RecordDecline(index, f.Now())
 				case errors.Is(err, api.ErrOverloaded):
-					call.RecordFailure(index, f.Now(), time.Second)
+					call.RecordRefusal(index, f.Now(), time.Second)
 					startAttempts()
 				case errors.Is(err, sim.ErrConnectionLost):
 					call.RecordConnectionFailure(index, f.Now())
 					startAttempts()
 				default:
-					call.RecordFailure(index, f.Now(), 0)
+					call.RecordError(index, f.Now(), 0)
 					startAttempts()
 				}
 			})

@@ -97,7 +97,7 @@ func runOwnRemoval(t *testing.T, stopsDuringRequest bool) error {
 	var isRemoved atomic.Bool
 	public := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if isRemoved.Load() {
-			_ = json.NewEncoder(writer).Encode(publicapi.NewEndpointList("", 2, []string{"http://" + request.Host})) // The client may have cancelled.
+			_ = json.NewEncoder(writer).Encode(publicapi.NewEndpointList("", 2, []string{"http://" + request.Host}, nil)) // The client may have cancelled.
 		}
 	}))
 	defer public.Close()

@@ -63,15 +63,21 @@ func (network Network) NewDialer(base *url.URL) *Dialer {
 
 // Dial returns a connection to the first address that completes its handshakes.
 func (dialer *Dialer) Dial(ctx context.Context) (net.Conn, error) {
+	return dialer.DialIf(ctx, func() bool { return true })
+}
+
+// DialIf is Dial, but calls isNeeded whenever a TCP connection has opened. If that returns false, it closes the connection before
+// the TLS handshake.
+func (dialer *Dialer) DialIf(ctx context.Context, isNeeded func() bool) (net.Conn, error) {
 	addresses, err := dialer.listAddresses(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if len(addresses) == 1 {
-		return dialer.dialAddress(ctx, addresses[0])
+		return dialer.dialAddress(ctx, addresses[0], isNeeded)
 	}
 	connection, winnerIndex, errs := Race(ctx, len(addresses), addressInterval, func(ctx context.Context, index int) (net.Conn, error) {
-		return dialer.dialAddress(ctx, addresses[index])
+		return dialer.dialAddress(ctx, addresses[index], isNeeded)
 	}, func(connection net.Conn) { _ = connection.Close() }) // It has carried no request.
 	if winnerIndex < 0 {
 		return nil, SelectError(errs...)
@@ -108,7 +114,7 @@ func (dialer *Dialer) listAddresses(ctx context.Context) ([]string, error) {
 	return addresses, err
 }
 
-func (dialer *Dialer) dialAddress(ctx context.Context, address string) (net.Conn, error) {
+func (dialer *Dialer) dialAddress(ctx context.Context, address string, isNeeded func() bool) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, ConnectTimeout)
 	defer cancel()
 	connection, err := dialer.network.DialContext(ctx, "tcp", address)
@@ -116,6 +122,10 @@ func (dialer *Dialer) dialAddress(ctx context.Context, address string) (net.Conn
 	// that made it time out. A reset discards it. If the option cannot be set, only that benefit is lost.
 	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP && err == nil {
 		_ = tcpConnection.SetLinger(0)
+	}
+	if err == nil && !isNeeded() {
+		_ = connection.Close() // It has carried no request.
+		return nil, context.Canceled
 	}
 	if err != nil || dialer.tlsConfig == nil {
 		return connection, err

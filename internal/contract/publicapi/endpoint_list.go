@@ -32,20 +32,37 @@ type EndpointList struct {
 	ClusterID string `json:"cluster_id"`
 	// Version orders the lists of one cluster.
 	Version uint64 `json:"version,string"`
-	// Digest is the list's entity tag. Unlike Version, it changes only with the URLs.
+	// Digest is the list's entity tag. Unlike Version, it changes only with the URLs and their zones.
 	Digest uint64 `json:"digest,string"`
 	// Patterns are URLs with at most one range, such as {01..16}. Its numbers are padded to the length of the first.
 	Patterns []string `json:"urls"`
+	// Zones repeats the patterns of each zone, if there are several.
+	Zones [][]string `json:"zones,omitempty"`
 }
 
-// NewEndpointList merges the URLs that differ only in consecutive numbers.
-func NewEndpointList(clusterID string, version uint64, urls []string) EndpointList {
-	urls = slices.SortedFunc(slices.Values(urls), func(first, second string) int {
+// NewEndpointList merges the URLs that differ only in consecutive numbers. urlsByZone may be nil.
+func NewEndpointList(clusterID string, version uint64, urls []string, urlsByZone [][]string) EndpointList {
+	list := EndpointList{Format: endpointListFormat, ClusterID: clusterID, Version: version, Patterns: mergeURLs(urls)}
+	content := clusterID + strings.Join(sortURLs(urls), " ")
+	if len(urlsByZone) > 1 {
+		for _, zoneURLs := range urlsByZone {
+			list.Zones = append(list.Zones, mergeURLs(zoneURLs))
+		}
+		slices.SortFunc(list.Zones, slices.Compare)
+		content += fmt.Sprint(list.Zones)
+	}
+	list.Digest = xxhash.Sum64String(content) | 1
+	return list
+}
+
+func sortURLs(urls []string) []string {
+	return slices.SortedFunc(slices.Values(urls), func(first, second string) int {
 		return cmp.Or(len(first)-len(second), strings.Compare(first, second))
 	})
-	list := EndpointList{
-		Format: endpointListFormat, ClusterID: clusterID, Version: version, Digest: xxhash.Sum64String(clusterID+strings.Join(urls, " ")) | 1,
-	}
+}
+
+func mergeURLs(urls []string) (patterns []string) {
+	urls = sortURLs(urls)
 	isRemaining := make(map[string]bool, len(urls))
 	for _, url := range urls {
 		isRemaining[url] = true
@@ -53,13 +70,13 @@ func NewEndpointList(clusterID string, version uint64, urls []string) EndpointLi
 	for _, url := range urls {
 		if isRemaining[url] {
 			pattern, members := findLongestRange(url, isRemaining)
-			list.Patterns = append(list.Patterns, pattern)
+			patterns = append(patterns, pattern)
 			for _, member := range members {
 				delete(isRemaining, member)
 			}
 		}
 	}
-	return list
+	return patterns
 }
 
 func findLongestRange(url string, isRemaining map[string]bool) (pattern string, members []string) {
@@ -87,8 +104,24 @@ func (list EndpointList) ExpandURLs() ([]string, error) {
 	if list.Format != endpointListFormat {
 		return nil, fmt.Errorf(`format is %d, expected %d: create the list with "shiftkv endpoints export"`, list.Format, endpointListFormat)
 	}
-	var urls []string
-	for _, pattern := range list.Patterns {
+	return expandPatterns(list.Patterns, maxEndpointCount)
+}
+
+// ExpandZones is ExpandURLs for each zone.
+func (list EndpointList) ExpandZones() (urlsByZone [][]string, err error) {
+	remainingCount := maxEndpointCount
+	for _, patterns := range list.Zones {
+		urls, err := expandPatterns(patterns, remainingCount)
+		if err != nil {
+			return nil, err
+		}
+		urlsByZone, remainingCount = append(urlsByZone, urls), remainingCount-len(urls)
+	}
+	return urlsByZone, nil
+}
+
+func expandPatterns(patterns []string, maxCount int) (urls []string, err error) {
+	for _, pattern := range patterns {
 		match := rangePattern.FindStringSubmatch(pattern)
 		if len(pattern) > maxPatternSize || match == nil && strings.ContainsAny(pattern, "{}") {
 			return nil, fmt.Errorf("URL %.100q must have at most %d bytes, and at most one range such as {1..9}", pattern, maxPatternSize)
@@ -101,11 +134,11 @@ func (list EndpointList) ExpandURLs() ([]string, error) {
 			if last < first {
 				return nil, fmt.Errorf("the range in URL %.100q must ascend", pattern)
 			}
-			for number := first; number <= last && len(urls) <= maxEndpointCount; number++ {
+			for number := first; number <= last && len(urls) <= maxCount; number++ {
 				urls = append(urls, formatRangeMember(match[1], len(match[2]), number, match[4]))
 			}
 		}
-		if len(urls) > maxEndpointCount {
+		if len(urls) > maxCount {
 			return nil, errors.New("the list has more than 65,536 URLs")
 		}
 	}

@@ -14,6 +14,8 @@ type Problem struct {
 	Title  string `json:"title"`
 	Status int    `json:"status"`
 	Detail string `json:"detail,omitempty"`
+	// Shard is that of the key of a read that is unavailable. It lets a client limit its retries for each shard.
+	Shard int `json:"shard,omitempty"`
 	// WriteID and Outcome are set in the response to a write.
 	WriteID string `json:"write_id,omitempty"`
 	Outcome string `json:"outcome,omitempty"`

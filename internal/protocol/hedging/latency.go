@@ -1,5 +1,5 @@
 // Package hedging decides when a request is repeated, and to which node. Latency, Limiter, Schedule and Suspicion serve
-// both nodes and clients. Selector and Call combine them into the policy of a client, which sdk/js/src/hedging non-voting replicas.
+// both nodes and clients. Selector and Call combine them into the policy of a client, which sdk/js/src/hedging mirrors.
 //
 // Times are offsets of a monotonic clock. No type is safe for concurrent use. journal/client-policy.md has the gain of each rule.
 package hedging

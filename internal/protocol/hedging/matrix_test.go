@@ -22,7 +22,7 @@ type matrixCase struct {
 
 // limits bounds a measurement. A zero field sets no limit, except that it allows no miss.
 type limits struct {
-	p999                                       time.Duration
+	median, p999                               time.Duration
 	attempts, handshakes, loadRatio, missShare float64
 }
 
@@ -33,7 +33,10 @@ var matrix = []matrixCase{
 	{"unresponsive-23ms", model{unresponsiveShare: 0.12, medianLatency: 23 * millisecond}, limits{p999: 250 * millisecond, attempts: 1.1}},
 	{"refusing", model{refusingShare: 0.12, medianLatency: 23 * millisecond}, limits{p999: 75 * millisecond, attempts: 1.1}},
 	{"lossy", model{lossyShare: 0.12}, limits{p999: 220 * millisecond, attempts: 1.1}},
-	{"cold", model{coldShare: 1, unresponsiveShare: 0.12, medianLatency: 23 * millisecond, roundTrip: 80 * millisecond}, limits{p999: 1100 * millisecond, handshakes: 1.35}},
+	{"cold", model{coldShare: 1, unresponsiveShare: 0.12, medianLatency: 23 * millisecond, roundTrip: 80 * millisecond}, limits{p999: 500 * millisecond, handshakes: 1.02}},
+	{"cold-2ms", model{coldShare: 1, unresponsiveShare: 0.1, medianLatency: 23 * millisecond, roundTrip: 2 * millisecond}, limits{p999: 250 * millisecond, handshakes: 1.01}},
+	{"cold-browser", model{coldShare: 1, unresponsiveShare: 0.12, medianLatency: 23 * millisecond, roundTrip: 80 * millisecond, isBrowser: true}, limits{p999: 1100 * millisecond, handshakes: 2.35}},
+	{"cold-browser-2ms", model{coldShare: 1, unresponsiveShare: 0.08, medianLatency: 23 * millisecond, roundTrip: 2 * millisecond, isBrowser: true}, limits{p999: 400 * millisecond, handshakes: 1.12}},
 	{"cold-near", model{coldShare: 1, unresponsiveShare: 0.06, refusingShare: 0.06}, limits{handshakes: 1.3}},
 	{"old-list", model{coldShare: 1, unresponsiveShare: 0.56, roundTrip: 80 * millisecond, readRate: 2000}, limits{missShare: 0.0005}},
 	{"step-100ms", model{addedLatency: 100 * millisecond}, limits{attempts: 1.4, handshakes: 0.2}},
@@ -59,10 +62,18 @@ var matrix = []matrixCase{
 	{"slow-link-recovery", newSlowClientModel(model{clientCount: 3500, coldShare: 0.05, recoveryDuration: 15 * time.Second}), limits{attempts: 1.05}},
 	{"busy-slow-processor-recovery", newSlowClientModel(model{clientCount: 1, isProcessorBound: true, recoveryDuration: 5 * time.Second}), limits{attempts: 1.05}},
 	{"busy-slow-link-recovery", newSlowClientModel(model{clientCount: 1, recoveryDuration: 5 * time.Second}), limits{attempts: 1.05}},
+	{"outage", newOutageModel(model{clientCount: 1000}), limits{}},
+	{"outage-busy", newOutageModel(model{clientCount: 40}), limits{}},
+	{"outage-browser", newOutageModel(model{clientCount: 1000, isBrowser: true}), limits{missShare: 0.001}},
+	{"zones", newZoneModel(model{}), limits{median: 60 * millisecond, attempts: 1.03}},
+	{"zones-blocked", newZoneModel(model{unresponsiveShare: 0.4}), limits{median: 80 * millisecond, attempts: 1.2}},
+	{"zones-blocked-busy", newZoneModel(model{unresponsiveShare: 0.4, clientCount: 6}), limits{attempts: 1.1}},
+	{"zones-blocked-cold", newZoneModel(model{unresponsiveShare: 0.4, coldShare: 1}), limits{}},
+	{"zones-blocked-browser", newZoneModel(model{unresponsiveShare: 0.4, coldShare: 0.5, isBrowser: true}), limits{}},
 	{"network-calm", newNetworkModel(model{utilization: 0.6, poolCount: 16}), limits{p999: 160 * millisecond, attempts: 1.06}},
 	{"network-block", newNetworkModel(model{utilization: 0.6, poolCount: 16, unresponsiveShare: 0.1}), limits{attempts: 1.35}},
 	{"network-flood", newNetworkModel(model{utilization: 0.5, poolCount: 16, refusingShare: 0.1, floodRate: 300}), limits{attempts: 1.4}},
-	{"network-phones", newNetworkModel(model{utilization: 0.5, unresponsiveShare: 0.1, roundTrip: 80 * millisecond}), limits{attempts: 1.4}},
+	{"network-phones", newNetworkModel(model{utilization: 0.6, unresponsiveShare: 0.1, roundTrip: 80 * millisecond}), limits{attempts: 1.4}},
 	{"network-recovery", newNetworkModel(model{utilization: 0.5, poolCount: 16, addedReadRate: 7400, recoveryDuration: 5 * time.Second}), limits{}},
 }
 
@@ -70,6 +81,19 @@ var matrix = []matrixCase{
 func newNetworkModel(m model) model {
 	m.nodeCount, m.clientCount, m.readRate, m.coldShare = 100, 6400, 3700, 0.05
 	m.medianLatency, m.roundTrip = 23*millisecond, cmp.Or(m.roundTrip, 2*millisecond)
+	return m
+}
+
+// newOutageModel measures the reads of m from the end of an outage of 12 s on, while a tenth of the nodes are blocked.
+func newOutageModel(m model) model {
+	m.nodeCount, m.readRate, m.unresponsiveShare, m.roundTrip = 100, 2000, 0.1, 150*millisecond
+	m.outageDuration, m.settlingDuration = 12*time.Second, 12*time.Second
+	return m
+}
+
+// newZoneModel spreads the nodes and clients of m over three regions. An unresponsive share of 0.4 is one of them and a tenth of the others.
+func newZoneModel(m model) model {
+	m.zoneRoundTrips, m.medianLatency, m.roundTrip = threeRegions, 50*millisecond, 5*millisecond
 	return m
 }
 
@@ -92,8 +116,8 @@ func TestPolicyMatrix(t *testing.T) {
 			t.Run(fmt.Sprint(test.name, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				result := test.measureReads(seed)
-				t.Logf("%-16s %6d reads, %5d misses, p99.9 %4d ms, %5.2f attempts, %5.2f handshakes, load ratio %.1f", test.name,
-					result.readCount, result.missCount, result.p999.Milliseconds(), result.attempts, result.handshakes, result.loadRatio)
+				t.Logf("%-16s %6d reads, %5d misses, median %3d ms, p99.9 %4d ms, %5.2f attempts, %5.2f handshakes, %5.2f dials, load ratio %.1f", test.name,
+					result.readCount, result.missCount, result.median.Milliseconds(), result.p999.Milliseconds(), result.attempts, result.handshakes, result.dials, result.loadRatio)
 				if test.isExceededBy(result) {
 					t.Errorf("the limits are %+v", test.limits)
 				}
@@ -105,7 +129,7 @@ func TestPolicyMatrix(t *testing.T) {
 func (l limits) isExceededBy(result measurement) bool {
 	exceedsLimit := func(value, limit float64) bool { return limit > 0 && value > limit }
 	return float64(result.missCount) > l.missShare*float64(result.readCount) || exceedsLimit(float64(result.p999), float64(l.p999)) ||
-		exceedsLimit(result.attempts, l.attempts) || exceedsLimit(result.handshakes, l.handshakes) || exceedsLimit(result.loadRatio, l.loadRatio)
+		exceedsLimit(float64(result.median), float64(l.median)) || exceedsLimit(result.attempts, l.attempts) || exceedsLimit(result.handshakes, l.handshakes) || exceedsLimit(result.loadRatio, l.loadRatio)
 }
 
 func TestDeclinedHedgeSuspendsEarlyHedgesAndCostsNoRetry(t *testing.T) {
@@ -133,13 +157,13 @@ func TestDeclinedHedgeSuspendsEarlyHedgesAndCostsNoRetry(t *testing.T) {
 }
 
 func TestRefusedReadsMakeFewAttemptsUntilTheClientHasBeenIdle(t *testing.T) {
-	if counts, expected := countAttemptsOfFailingReads(time.Second), []int{13, 2, 2, 1, 12}; !slices.Equal(counts, expected) {
+	if counts, expected := countAttemptsOfFailingReads(time.Second), []int{13, 2, 3, 2, 13}; !slices.Equal(counts, expected) {
 		t.Errorf("the reads made %v attempts, expected %v", counts, expected)
 	}
 }
 
-func TestReadsOfALostShardLeaveTheErrorReserve(t *testing.T) {
-	if counts, expected := countAttemptsOfFailingReads(0), []int{9, 2, 3, 2, 9}; !slices.Equal(counts, expected) {
+func TestReadsOfALostShardSpendOnlyItsOwnRetries(t *testing.T) {
+	if counts, expected := countAttemptsOfFailingReads(0), []int{12, 4, 5, 4, 12}; !slices.Equal(counts, expected) {
 		t.Errorf("the reads made %v attempts, expected %v", counts, expected)
 	}
 }
@@ -150,7 +174,11 @@ func countAttemptsOfFailingReads(retryAfter time.Duration) (attemptCounts []int)
 		call := NewCall(selector, &class, 0, startedAt)
 		for now := startedAt; now < startedAt+readDeadline; now = call.GetWakeTime(now) {
 			for _, isDue := call.StartAttempt(now); isDue; _, isDue = call.StartAttempt(now) {
-				call.RecordFailure(len(call.attempts)-1, now, retryAfter)
+				if retryAfter > 0 {
+					call.RecordRefusal(len(call.attempts)-1, now, retryAfter)
+				} else {
+					call.RecordError(len(call.attempts)-1, now, 1)
+				}
 			}
 		}
 		call.Finish(startedAt + readDeadline)

@@ -17,6 +17,7 @@ const (
 	maxQueueDelay = 200 * millisecond
 	// refusalCost is a share of the cost of a read.
 	refusalCost = 0.1
+	lostShard   = 1
 )
 
 // model describes independent clients and a cluster, in virtual time.
@@ -37,6 +38,11 @@ type model struct {
 	// isProcessorBound makes that machine's limit its processor, whose queue delays timers too, and not its link.
 	isProcessorBound bool
 
+	// zoneRoundTrips, unless nil, is added between a client and a node by their zones. The nodes that fail first are in zone 0.
+	zoneRoundTrips [][]time.Duration
+	// isBrowser hides the state of their connections from the clients.
+	isBrowser bool
+
 	// The fault. A lossy node answers a fifth of its requests on time, and the others after retransmissions.
 	unresponsiveShare, refusingShare, lossyShare float64
 	addedLatency                                 time.Duration
@@ -47,6 +53,8 @@ type model struct {
 	floodRate float64
 	// lostShardShare of the reads are refused by every node, and are not measured.
 	lostShardShare float64
+	// The fault starts with outageDuration in which no packet of a client arrives.
+	outageDuration time.Duration
 	// The fault lasts for settlingDuration, and then while reads are measured.
 	settlingDuration time.Duration
 	// recoveryDuration, unless zero, moves the measurement to that long after the end of the fault.
@@ -55,9 +63,9 @@ type model struct {
 
 type measurement struct {
 	readCount, missCount int
-	p999                 time.Duration
-	// attempts and handshakes are means for each read. loadRatio is the busiest healthy node's attempts over their mean.
-	attempts, handshakes, loadRatio float64
+	median, p999         time.Duration
+	// attempts, handshakes and dials are means for each read. loadRatio is the busiest healthy node's attempts over their mean.
+	attempts, handshakes, dials, loadRatio float64
 }
 
 type event struct {
@@ -91,13 +99,15 @@ type modelNode struct {
 	overloadState
 	// rank is uniform in [0, 1), and selects the node's fault.
 	rank         float64
+	zoneIndex    int
 	busyUntil    time.Duration
 	attemptCount int
 }
 
 type modelClient struct {
-	selector *Selector
-	class    Class
+	selector  *Selector
+	class     Class
+	zoneIndex int
 	// idleCounts has the number of idle connections to each node.
 	idleCounts map[string]int
 }
@@ -113,18 +123,19 @@ type modelRead struct {
 
 type modelRun struct {
 	model
-	random    *rand.Rand
-	now       time.Duration
-	events    eventQueue
-	names     []string
-	nodes     map[string]*modelNode
-	latencies []time.Duration
+	random      *rand.Rand
+	now         time.Duration
+	events      eventQueue
+	names       []string
+	namesByZone [][]string
+	nodes       map[string]*modelNode
+	latencies   []time.Duration
 
 	machineBusyUntil []time.Duration
 	clientsBusyUntil time.Duration
 	demand           Rate
 
-	callCount, attemptCount, handshakeCount int
+	callCount, attemptCount, handshakeCount, dialCount int
 }
 
 func (m model) measureReads(seed uint64) measurement {
@@ -136,6 +147,7 @@ func (m model) measureReads(seed uint64) measurement {
 			machineIndex: index % len(run.machineBusyUntil), answers: Rate{Window: 200 * millisecond}, roundTrip: Latency{Maximum: time.Second},
 		}, overloadState: overloadState{recentRefusals: Rate{Window: refusalRateWindow}, recentAnswers: Rate{Window: refusalRateWindow}}}
 	}
+	run.assignZones()
 	if m.floodRate > 0 {
 		run.scheduleEvent(faultStart, run.sendFlood)
 	}
@@ -166,7 +178,12 @@ func (m model) measureReads(seed uint64) measurement {
 }
 
 func (r *modelRun) newClient() *modelClient {
-	return &modelClient{selector: NewSelector(r.names, r.random), class: NewReadClass(), idleCounts: map[string]int{}}
+	client := &modelClient{selector: NewSelector(r.names, r.random), class: NewReadClass(), idleCounts: map[string]int{}}
+	if r.zoneRoundTrips != nil {
+		client.selector.SetNodes(r.names, r.namesByZone)
+		client.zoneIndex = r.random.IntN(len(r.namesByZone))
+	}
+	return client
 }
 
 func (r *modelRun) hasFault() bool {
@@ -229,31 +246,48 @@ func (r *modelRun) finishRead(read *modelRead) {
 
 func (r *modelRun) startAttempts(read *modelRead) {
 	for name, isDue := read.call.StartAttempt(r.now); isDue; name, isDue = read.call.StartAttempt(r.now) {
-		node, index, isConnected := r.nodes[name], len(read.call.attempts)-1, read.client.idleCounts[name] > 0
+		index, isConnected, sentAt := len(read.call.attempts)-1, read.client.idleCounts[name] > 0, r.now
 		if read.isMeasured {
 			r.attemptCount++
-			if node.attemptCount++; !isConnected {
+			if r.nodes[name].attemptCount++; !isConnected {
 				r.handshakeCount++
 			}
 		}
-		if r.hasFault() && node.rank < r.unresponsiveShare {
-			continue
+		sendRequest := func(name string) {
+			r.sendRequest(read.client, name, read, read.call.GetKind(index), isConnected, sentAt, func(result outcome) { r.receiveResponse(read, index, result) })
 		}
-		// The connection is reusable only after a response within the attempt's timeout.
-		sentAt, serve := r.now, r.serveAttempt
-		if r.utilization > 0 {
-			serve, read.client.idleCounts[name] = r.serveNetworkAttempt, max(read.client.idleCounts[name]-1, 0)
+		if isConnected {
+			sendRequest(name)
+		} else {
+			r.openConnection(read, index, sendRequest)
 		}
-		if r.clientUtilization > 0 {
-			serve, read.client.idleCounts[name] = r.serveSlowClientAttempt, max(read.client.idleCounts[name]-1, 0)
-		}
-		serve(node, read, read.call.GetKind(index), isConnected, func(result outcome) {
-			if r.now-sentAt < readDeadline {
-				read.client.idleCounts[name]++
-				r.receiveResponse(read, index, result)
-			}
-		})
 	}
+}
+
+// sendRequest starts with the TLS handshake unless isConnected is set. The connection is reusable only after a response
+// within the attempt's timeout.
+func (r *modelRun) sendRequest(client *modelClient, name string, read *modelRead, kind AttemptKind, isConnected bool, sentAt time.Duration, respond func(outcome)) {
+	if r.isUnreachable(r.nodes[name]) {
+		if r.outageDuration > 0 {
+			delete(client.idleCounts, name)
+		}
+		return
+	}
+	serve := r.serveAttempt
+	if r.utilization > 0 {
+		serve = r.serveNetworkAttempt
+	} else if r.clientUtilization > 0 {
+		serve = r.serveSlowClientAttempt
+	}
+	if isConnected && r.utilization+r.clientUtilization > 0 {
+		client.idleCounts[name]--
+	}
+	serve(r.nodes[name], read, kind, isConnected, func(result outcome) {
+		if r.now-sentAt < readDeadline {
+			client.idleCounts[name]++
+			respond(result)
+		}
+	})
 }
 
 func (r *modelRun) receiveResponse(read *modelRead, index int, result outcome) {
@@ -264,14 +298,15 @@ func (r *modelRun) receiveResponse(read *modelRead, index int, result outcome) {
 	case result == outcomeAnswered:
 		read.call.RecordAnswer(index, r.now)
 		r.finishRead(read)
+		r.probeZone(read.client)
 	case result == outcomeDeclined:
 		read.call.RecordDecline(index, r.now)
 	case read.isInLostShard:
-		read.call.RecordFailure(index, r.now, 0)
+		read.call.RecordError(index, r.now, lostShard)
 	case result == outcomeClusterOverloaded:
 		read.call.RecordClusterOverload(index, r.now, time.Second)
 	default:
-		read.call.RecordFailure(index, r.now, time.Second)
+		read.call.RecordRefusal(index, r.now, time.Second)
 	}
 	if !read.isFinished {
 		r.startAttempts(read)
@@ -281,7 +316,8 @@ func (r *modelRun) receiveResponse(read *modelRead, index int, result outcome) {
 func (r *modelRun) serveAttempt(node *modelNode, read *modelRead, kind AttemptKind, isConnected bool, respond func(outcome)) {
 	queueDelay := max(node.busyUntil-r.now, 0)
 	isRefused := read.isInLostShard || queueDelay > maxQueueDelay || r.hasFault() && node.rank < r.unresponsiveShare+r.refusingShare
-	latency, cost, result := r.roundTrip+millisecond, refusalCost, outcomeOverloaded
+	roundTrip := r.getRoundTrip(read.client, node)
+	latency, cost, result := roundTrip+millisecond, refusalCost, outcomeOverloaded
 	if !isRefused {
 		result = r.admitAttempt(node, kind)
 	}
@@ -290,11 +326,11 @@ func (r *modelRun) serveAttempt(node *modelNode, read *modelRead, kind AttemptKi
 	}
 	if result == outcomeAnswered {
 		node.recentAnswers.Add(r.now, 1)
-		latency, cost = r.roundTrip+queueDelay+r.drawLatency(node), 1
+		latency, cost = roundTrip+queueDelay+r.drawLatency(node), 1
 	}
 	if !isConnected {
 		// A handshake costs as much as a read, and closing a connection before its handshake as much as a refusal.
-		latency, cost = latency+2*r.roundTrip, 2*cost
+		latency, cost = latency+roundTrip, 2*cost
 	}
 	if r.capacity > 0 {
 		node.busyUntil = r.now + min(queueDelay+time.Duration(cost/r.capacity*float64(time.Second)), readDeadline)
@@ -329,8 +365,8 @@ func (r *modelRun) summarizeReads() measurement {
 		}
 	}
 	return measurement{
-		readCount: len(r.latencies), missCount: len(r.latencies) - answeredCount, p999: r.latencies[len(r.latencies)*999/1000],
+		readCount: len(r.latencies), missCount: len(r.latencies) - answeredCount, median: r.latencies[len(r.latencies)/2], p999: r.latencies[len(r.latencies)*999/1000],
 		attempts: float64(r.attemptCount) / float64(r.callCount), handshakes: float64(r.handshakeCount) / float64(r.callCount),
-		loadRatio: float64(busiest*healthyCount) / float64(total),
+		dials: float64(r.dialCount) / float64(r.callCount), loadRatio: float64(busiest*healthyCount) / float64(total),
 	}
 }

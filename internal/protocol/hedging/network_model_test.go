@@ -22,7 +22,7 @@ const (
 	floodInterval = 10 * millisecond
 )
 
-// These constants non-voting replica those of the coordinator.
+// These constants mirror those of the coordinator.
 const (
 	maxHedgeQueueDelay   = 10 * millisecond
 	minReadLimit         = 3
@@ -67,8 +67,8 @@ func (r *modelRun) sendFlood() {
 
 func (r *modelRun) serveNetworkAttempt(node *modelNode, read *modelRead, kind AttemptKind, isConnected bool, respond func(outcome)) {
 	if !isConnected {
-		r.sendPackets(node.machineIndex, handshakePacketCount, 4, func() {
-			r.scheduleEvent(r.now+2*r.roundTrip, func() {
+		r.sendPackets(node.machineIndex, handshakePacketCount-synPacketCount, 2, func() {
+			r.scheduleEvent(r.now+r.roundTrip, func() {
 				if read.isFinished {
 					respond(outcomeUnsent)
 				} else {

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// These constants non-voting replica those of the coordinator's overloadDetector.
+// These constants mirror those of the coordinator's overloadDetector.
 const (
 	localOverloadDuration, refusalRateWindow             = time.Second, 500 * millisecond
 	minRefusalRate, initialRefusalFactor                 = 10, 2

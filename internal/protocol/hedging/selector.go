@@ -11,39 +11,53 @@ const (
 	callRatePerNode = 5
 	// bodySizePerCall bytes count as one more call, because a node sends a written value to up to 16 holders.
 	bodySizePerCall = 32 << 10
-	// spareNodeCount nodes that have answered are kept for hedges, because their connections are open.
+	// spareNodeCount nodes of a zone that have answered are kept for hedges, because their connections are open.
 	spareNodeCount = 3
 	// maxDrawCount is also the greatest factor by which the suspicion of other nodes can raise a node's load.
 	maxDrawCount = 8
-	// promptFactor excludes, in a data center, an answer that needed TCP's retransmission timeout of 200 ms.
-	promptFactor = 4
 )
 
 // Selector chooses the nodes of one client. Its memory grows with the nodes that it has used, not with the cluster.
 type Selector struct {
+	// Only random.Float64 is used, so that the JavaScript client makes the same choices from the same numbers.
 	random *rand.Rand
 	nodes  []string
-	// preferred holds nodes that were drawn at random and have not been late since. Calls share its first width elements.
-	preferred   []string
+	// zones partitions nodes, and is not empty.
+	zones []*zone
+	// zoneOffset, from 0 to 1, keeps a small client in one of the near zones.
+	zoneOffset  float64
 	isPreferred map[string]bool
-	width       int
-	callRate    Rate
-	suspicion   Suspicion[string]
+	// width is the number of nodes that first attempts share.
+	width     int
+	callRate  Rate
+	suspicion Suspicion[string]
+	// answerCount counts the answers of all classes.
+	answerCount    int
+	hasOpenedSpare bool
 }
 
-// NewSelector takes nodes as SetNodes does.
+// NewSelector takes nodes as SetNodes does, without zones.
 func NewSelector(nodes []string, random *rand.Rand) *Selector {
-	selector := &Selector{random: random, isPreferred: map[string]bool{}}
-	selector.SetNodes(nodes)
+	selector := &Selector{random: random, isPreferred: map[string]bool{}, width: 1, zoneOffset: random.Float64()}
+	selector.SetNodes(nodes, nil)
 	return selector
 }
 
-// SetNodes retains nodes, which must be sorted, distinct and not empty, and does not modify it.
-func (s *Selector) SetNodes(nodes []string) {
-	s.nodes, s.suspicion.NodeCount = nodes, len(nodes)
-	for _, node := range slices.Clone(s.preferred) {
-		if _, isListed := slices.BinarySearch(nodes, node); !isListed {
-			s.removePreferred(node)
+// SetNodes retains nodes, which must be sorted, distinct and not empty, and does not modify it. nodesByZone is empty, or
+// partitions nodes into such slices.
+func (s *Selector) SetNodes(nodes []string, nodesByZone [][]string) {
+	if len(nodesByZone) == 0 || len(nodesByZone) > maxZoneCount {
+		nodesByZone = [][]string{nodes}
+	}
+	previousZones := s.zones
+	s.nodes, s.suspicion.NodeCount, s.zones = nodes, len(nodes), nil
+	for _, zoneNodes := range nodesByZone {
+		s.zones = append(s.zones, &zone{nodes: zoneNodes, isNear: true})
+	}
+	clear(s.isPreferred)
+	for _, previous := range previousZones {
+		for _, node := range previous.preferred {
+			s.RecordSpare(node)
 		}
 	}
 }
@@ -52,71 +66,101 @@ func (s *Selector) SetNodes(nodes []string) {
 func (s *Selector) RecordLoss(node string, sentAt time.Duration) {
 	s.suspicion.RecordLoss(node, sentAt)
 	s.removePreferred(node)
+	s.recordZoneLoss(s.findZone(node), sentAt)
 }
 
 // recordRefusal keeps node as the last spare. If every node refuses, a new one would only add a handshake to the overload.
 func (s *Selector) recordRefusal(node string, sentAt time.Duration) {
 	wasPreferred := s.isPreferred[node]
-	if s.RecordLoss(node, sentAt); wasPreferred && len(s.preferred) <= spareNodeCount {
-		s.addPreferred(node)
+	if s.RecordLoss(node, sentAt); wasPreferred && len(s.findZone(node).preferred) <= spareNodeCount {
+		s.RecordSpare(node)
 	}
 }
 
 func (s *Selector) recordAnswer(node string, now time.Duration) {
+	s.answerCount++
 	s.suspicion.RecordReply(node)
-	if !s.isPreferred[node] && !s.suspicion.IsSuspected(node, now) {
-		s.addPreferred(node)
+	s.recordZoneAnswer(s.findZone(node))
+	if !s.suspicion.IsSuspected(node, now) {
+		s.RecordSpare(node)
 	}
 }
 
-// RecordLateAnswer counts an answer that arrives after its call has ended. One within promptFactor hedge delays shows that
-// the read was slow, and not the node, so it cancels a loss.
-func (s *Selector) RecordLateAnswer(node string, class *Class, sentAt, now time.Duration) {
-	if now-sentAt < promptFactor*class.latency.GetTimeout() {
-		for range repliesPerLoss {
-			s.recordAnswer(node, now)
-		}
+// RecordSpare keeps node for later attempts, unless its zone has enough.
+func (s *Selector) RecordSpare(node string) {
+	if s.isPreferred[node] {
+		return
 	}
-}
-
-// DrawNode returns a random eligible node, preferably one that is not suspected.
-func (s *Selector) DrawNode(now time.Duration, isEligible func(string) bool) (node string, isFound bool) {
-	for range maxDrawCount {
-		if node := s.nodes[s.random.IntN(len(s.nodes))]; isEligible(node) && !s.suspicion.IsSuspected(node, now) {
-			return node, true
-		}
-	}
-	return findFromIndex(s.nodes, s.random.IntN(len(s.nodes)), isEligible)
-}
-
-func (s *Selector) recordCall(now time.Duration, bodySize int) {
-	s.width = 1 + int(s.callRate.Add(now, 1+float64(bodySize)/bodySizePerCall)/callRatePerNode)
-}
-
-func (s *Selector) selectNode(now time.Duration, isEligible func(string) bool) (node string, isFound bool) {
-	if index := s.random.IntN(s.width); index < len(s.preferred) {
-		if node, isFound = findFromIndex(s.preferred, index, isEligible); isFound {
-			return node, true
-		}
-	}
-	if node, isFound = s.DrawNode(now, isEligible); isFound && !s.isPreferred[node] {
-		s.addPreferred(node)
-	}
-	return node, isFound
-}
-
-func (s *Selector) addPreferred(node string) {
-	if _, isListed := slices.BinarySearch(s.nodes, node); isListed && len(s.preferred) < s.width+spareNodeCount {
-		s.preferred, s.isPreferred[node] = append(s.preferred, node), true
+	if home := s.findZone(node); home != nil && len(home.preferred) < s.width+spareNodeCount {
+		home.preferred, s.isPreferred[node] = append(home.preferred, node), true
 	}
 }
 
 func (s *Selector) removePreferred(node string) {
 	if s.isPreferred[node] {
 		delete(s.isPreferred, node)
-		index := slices.Index(s.preferred, node)
-		s.preferred = slices.Delete(s.preferred, index, index+1)
+		home := s.findZone(node)
+		index := slices.Index(home.preferred, node)
+		home.preferred = slices.Delete(home.preferred, index, index+1)
 	}
+}
+
+// DrawNode returns a random eligible node of any zone, preferably one that is not suspected.
+func (s *Selector) DrawNode(now time.Duration, isEligible func(string) bool) (node string, isFound bool) {
+	return s.drawFromNodes(s.nodes, now, isEligible)
+}
+
+func (s *Selector) drawFromNodes(nodes []string, now time.Duration, isEligible func(string) bool) (node string, isFound bool) {
+	for range maxDrawCount {
+		if node := nodes[s.drawIndex(len(nodes))]; isEligible(node) && !s.suspicion.IsSuspected(node, now) {
+			return node, true
+		}
+	}
+	return findFromIndex(nodes, s.drawIndex(len(nodes)), isEligible)
+}
+
+func (s *Selector) drawIndex(count int) int { return int(s.random.Float64() * float64(count)) }
+
+func (s *Selector) recordCall(now time.Duration, bodySize int) {
+	s.width = 1 + int(s.callRate.Add(now, 1+float64(bodySize)/bodySizePerCall)/callRatePerNode)
+}
+
+func (s *Selector) selectFirstNode(now time.Duration) string {
+	home, width := s.selectNearZone()
+	node, _ := s.selectFromZone(home, width, now, func(string) bool { return true })
+	return node
+}
+
+// selectNextNode returns a node for a call that has asked triedNodes.
+func (s *Selector) selectNextNode(now time.Duration, triedNodes []string, isEligible func(string) bool) (node string, isFound bool) {
+	for _, next := range s.rankZones(triedNodes) {
+		if node, isFound = s.selectFromZone(next, s.width, now, isEligible); isFound {
+			break
+		}
+	}
+	return node, isFound
+}
+
+// drawNextNode is selectNextNode for a node that the client need not have used.
+func (s *Selector) drawNextNode(now time.Duration, triedNodes []string, isEligible func(string) bool) (node string, isFound bool) {
+	for _, next := range s.rankZones(triedNodes) {
+		if node, isFound = s.drawFromNodes(next.nodes, now, isEligible); isFound {
+			break
+		}
+	}
+	return node, isFound
+}
+
+func (s *Selector) selectFromZone(home *zone, width int, now time.Duration, isEligible func(string) bool) (node string, isFound bool) {
+	if index := s.drawIndex(width); index < len(home.preferred) {
+		if node, isFound = findFromIndex(home.preferred, index, isEligible); isFound {
+			return node, true
+		}
+	}
+	if node, isFound = s.drawFromNodes(home.nodes, now, isEligible); isFound {
+		s.RecordSpare(node)
+	}
+	return node, isFound
 }
 
 func findFromIndex(nodes []string, index int, isEligible func(string) bool) (node string, isFound bool) {

@@ -2,12 +2,8 @@ package hedging
 
 import "time"
 
-const (
-	// The clients' machine drops work that would wait for longer than maxPacketDelay at its link, or maxProcessorDelay at its processor.
-	maxProcessorDelay = time.Second
-	// synPacketCount of a handshake's packets precede the others.
-	synPacketCount = 2
-)
+// The clients' machine drops work that would wait for longer than maxPacketDelay at its link, or maxProcessorDelay at its processor.
+const maxProcessorDelay = time.Second
 
 // runClientTimer calls done as late as the processor's queue makes it, but by deadline.
 func (r *modelRun) runClientTimer(deadline time.Duration, done func()) {
@@ -37,14 +33,12 @@ func (r *modelRun) runOnClientMachine(packetCount float64, done func()) {
 // serveSlowClientAttempt passes the handshake, the request and the response through the queue of the clients' machine.
 func (r *modelRun) serveSlowClientAttempt(node *modelNode, read *modelRead, kind AttemptKind, isConnected bool, respond func(outcome)) {
 	if !isConnected {
-		r.runOnClientMachine(synPacketCount, func() {
-			r.runOnClientMachine(handshakePacketCount-synPacketCount, func() {
-				if read.isFinished {
-					respond(outcomeUnsent)
-				} else {
-					r.serveSlowClientAttempt(node, read, kind, true, respond)
-				}
-			})
+		r.runOnClientMachine(handshakePacketCount-synPacketCount, func() {
+			if read.isFinished {
+				respond(outcomeUnsent)
+			} else {
+				r.serveSlowClientAttempt(node, read, kind, true, respond)
+			}
 		})
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
@@ -18,7 +19,7 @@ func TestPolicyMeetsTheStricterLimits(t *testing.T) {
 		{"unresponsive-6ms", tailBug, limits{p999: 100 * millisecond}},
 		{"unresponsive-23ms", tailBug, limits{p999: 100 * millisecond}},
 		{"lossy", tailBug, limits{p999: 100 * millisecond}},
-		{"cold", tailBug, limits{p999: 600 * millisecond}},
+		{"cold-browser", tailBug, limits{p999: 600 * millisecond}},
 	} {
 		t.Run(row.caseName, func(t *testing.T) {
 			t.Parallel()
@@ -52,4 +53,14 @@ func TestAttackOnABusyNetworkCausesNoHedgeStorm(t *testing.T) {
 			knownbug.ExpectFailure(t, "bug-overload-collapse", violation)
 		})
 	}
+}
+
+func TestBrowsersBehindOneFullLinkRecover(t *testing.T) {
+	t.Parallel()
+	var violation error
+	result := newSlowClientModel(model{clientCount: 3500, coldShare: 0.05, recoveryDuration: 15 * time.Second, isBrowser: true}).measureReads(0)
+	if result.missCount > 0 {
+		violation = fmt.Errorf("%d of %d reads missed", result.missCount, result.readCount)
+	}
+	knownbug.ExpectFailure(t, "bug-browsers-fill-shared-link", violation)
 }

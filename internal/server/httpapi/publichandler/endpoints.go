@@ -2,9 +2,11 @@ package publichandler
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"regexp"
+	"slices"
 	"sync"
 
 	"github.com/valyala/fasthttp"
@@ -67,16 +69,17 @@ func (cache *endpointCache) getList(clusterID string, status api.NodeStatus) *en
 		return cache.list
 	}
 	list := &encodedEndpoints{catalogVersion: status.CatalogVersion}
-	isListed := map[string]bool{}
+	isListed, urlsByZone := map[string]bool{}, map[string][]string{}
 	for _, node := range status.Nodes {
 		if isListed[node.PublicURL] {
 			continue // A replacement may have the URL of the node that it replaces.
 		}
 		isListed[node.PublicURL] = true
 		list.urls = append(list.urls, node.PublicURL)
+		urlsByZone[node.Zone] = append(urlsByZone[node.Zone], node.PublicURL)
 		list.plainSize += len(node.PublicURL) + len(`"",`)
 	}
-	document := publicapi.NewEndpointList(clusterID, uint64(status.CatalogVersion), list.urls)
+	document := publicapi.NewEndpointList(clusterID, uint64(status.CatalogVersion), list.urls, slices.Collect(maps.Values(urlsByZone)))
 	if list.digest, list.compact = document.Digest, listener.NewJSONResponse(document).Body; len(list.compact) >= minCompressedSize {
 		list.compressed = fasthttp.AppendGzipBytes(nil, list.compact)
 	}

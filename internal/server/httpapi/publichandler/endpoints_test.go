@@ -49,4 +49,9 @@ func TestCompactEndpointsAreCompressedOnlyIfAccepted(t *testing.T) {
 	if status.CatalogVersion, status.Nodes = 2, status.Nodes[1:]; cache.getList("", status).digest == list.digest {
 		t.Error("the digest did not change with the URLs")
 	}
+	list, status.Nodes[0].Zone = cache.getList("", status), "other"
+	status.CatalogVersion++
+	if zoned := cache.getList("", status); zoned.digest == list.digest || !bytes.Contains(zoned.compact, []byte(`"zones":[["https://node-2.test"],`)) {
+		t.Errorf("a second zone gave the list %s, expected a new digest and that zone", zoned.compact)
+	}
 }

@@ -1,9 +1,9 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,17 +13,12 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
-// startNetworkWithSlowDownloads sends the first slowCount downloads with packetDuration each, on links of their own, and drops
-// the first lostProbeCount probes.
-func startNetworkWithSlowDownloads(t *testing.T, slowCount, lostProbeCount int32, packetCount int, packetDuration time.Duration) *fakeNetwork {
-	var downloadCount, probeCount atomic.Int32
-	return startFakeNetwork(t, 10, func(request receivedRequest) behaviour {
+// startNetworkWithSlowDownloads sends the first slowCount downloads with packetDuration each, on links of their own.
+func startNetworkWithSlowDownloads(t *testing.T, slowCount int32, packetCount int, packetDuration time.Duration) *fakeNetwork {
+	var downloadCount atomic.Int32
+	return startFakeNetwork(t, 10, func(receivedRequest) behaviour {
 		link := sharedLink{make(chan struct{}, 1), 100 * time.Microsecond}
-		if request.method == http.MethodHead {
-			if probeCount.Add(1) <= lostProbeCount {
-				return dropRequest
-			}
-		} else if downloadCount.Add(1) <= slowCount {
+		if downloadCount.Add(1) <= slowCount {
 			link.packetDuration = packetDuration
 		}
 		return link.sendPackets(packetCount)
@@ -32,7 +27,7 @@ func startNetworkWithSlowDownloads(t *testing.T, slowCount, lostProbeCount int32
 
 func TestConcurrentReadsHedgeAroundSlowDownloads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if count := len(startNetworkWithSlowDownloads(t, 8, 0, 21, 175*millisecond).runReads(8, 0)); count != 8 {
+		if count := len(startNetworkWithSlowDownloads(t, 8, 21, 175*millisecond).runReads(8, 0)); count != 8 {
 			t.Errorf("%d of 8 reads were answered within 2 s", count)
 		}
 	})
@@ -49,15 +44,11 @@ func TestReadHedgesAroundSeveralSlowDownloads(t *testing.T) {
 		{2, 748, 8 * millisecond, 2 * time.Second},
 		{3, 72, 175 * millisecond, 4 * time.Second},
 	} {
-		var violation error
 		synctest.Test(t, func(t *testing.T) {
-			network := startNetworkWithSlowDownloads(t, test.slowCount, 0, test.packetCount, test.packetDuration)
+			network := startNetworkWithSlowDownloads(t, test.slowCount, test.packetCount, test.packetDuration)
 			if network.readTimeout = test.timeout; len(network.runReads(1, 0)) != 1 {
-				violation = fmt.Errorf("%+v: the read got no answer, with %+v", test, network.client.GetCounters())
+				t.Errorf("%+v: the read got no answer, with %+v", test, network.client.GetCounters())
 			}
-		})
-		t.Run(fmt.Sprintf("%d downloads of %d packets", test.slowCount, test.packetCount), func(t *testing.T) {
-			knownbug.ExpectFailure(t, "bug-second-slow-node-ends-hedging", violation)
 		})
 	}
 }
@@ -65,7 +56,7 @@ func TestReadHedgesAroundSeveralSlowDownloads(t *testing.T) {
 // Each download is slow, and each duplicate raises the client's total rate. More hedges would only add to the nodes' load.
 func TestSaturatedNodesCauseOneDuplicate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := startNetworkWithSlowDownloads(t, 100, 0, 72, 50*millisecond)
+		network := startNetworkWithSlowDownloads(t, 100, 72, 50*millisecond)
 		network.readTimeout = 5 * time.Second
 		answerCount := len(network.runReads(1, 0))
 		if counters := network.client.GetCounters(); answerCount != 1 || counters.Hedges > 1 {
@@ -74,14 +65,36 @@ func TestSaturatedNodesCauseOneDuplicate(t *testing.T) {
 	})
 }
 
-func TestReadHedgesInTimeAfterALostLinkProbe(t *testing.T) {
-	var violation error
+func TestReadWithTheDefaultTimeoutHedgesAroundASlowDownloadWithinTwoSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if len(startNetworkWithSlowDownloads(t, 1, 1, 21, 175*millisecond).runReads(1, 0)) != 1 {
-			violation = errors.New("the read got no answer within 2 s")
+		network := startNetworkWithSlowDownloads(t, 1, 21, 175*millisecond)
+		network.readTimeout = defaultReadTimeout
+		if latencies := network.runReads(1, 0); len(latencies) != 1 || latencies[0] > 2*time.Second {
+			t.Errorf("got the latencies %v, expected one of at most 2 s", latencies)
 		}
 	})
-	knownbug.ExpectFailure(t, "bug-lost-link-probe-delays-read", violation)
+}
+
+// The window starts at 10 packets, and doubles in each round trip.
+func TestSlowStartCausesNoDuplicate(t *testing.T) {
+	for _, roundTrip := range []time.Duration{40 * millisecond, 100 * millisecond, 150 * millisecond, 240 * millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			network := startFakeNetwork(t, 10, func(receivedRequest) behaviour {
+				return func(writer http.ResponseWriter, _ *http.Request) {
+					writer.Header().Set("ETag", `"7"`)
+					writer.Header().Set(publicapi.SizeHeader, strconv.Itoa(MaxValueSize))
+					for size, window := 0, 10*packetSize; size < MaxValueSize; size, window = size+window, 2*window {
+						time.Sleep(roundTrip)
+						_, _ = writer.Write(make([]byte, min(window, MaxValueSize-size)))
+						_ = http.NewResponseController(writer).Flush()
+					}
+				}
+			})
+			if answerCount, counters := len(network.runReads(1, 0)), network.client.GetCounters(); answerCount != 1 || counters.Attempts != 1 {
+				t.Errorf("round trip %v: %d of 1 reads were answered, with %+v, expected 1 attempt", roundTrip, answerCount, counters)
+			}
+		})
+	}
 }
 
 // The link carries 128 kbit/s. The reads need 3.5 s of it, and the writes 7.9 s.
@@ -115,25 +128,23 @@ func TestConcurrentCallsCompleteOverASlowLink(t *testing.T) {
 			if failureCount > 0 {
 				violation = fmt.Errorf("%d %s failed", failureCount, name)
 			}
-			knownbug.ExpectFailure(t, "bug-own-hedges-fill-slow-link", violation)
+			if name == "reads" {
+				knownbug.ExpectFailure(t, "bug-own-hedges-fill-slow-link", violation)
+			} else if violation != nil {
+				t.Error(violation)
+			}
 		})
 	}
 }
 
-// With fair queuing, every probe is answered at once, although the link is full.
-func TestFairQueuingCausesFewDuplicates(t *testing.T) {
+func TestSlowLinkCausesFewDuplicates(t *testing.T) {
 	for _, test := range []struct {
 		readCount, packetCount, maxHedgeCount int
 		packetDuration                        time.Duration
 	}{{1, 43, 1, 88 * millisecond}, {1, 748, 1, 11 * millisecond}, {16, 18, 4, 11 * millisecond}} {
 		synctest.Test(t, func(t *testing.T) {
 			link := sharedLink{make(chan struct{}, 1), test.packetDuration}
-			network := startFakeNetwork(t, 10, func(request receivedRequest) behaviour {
-				if request.method == http.MethodHead {
-					return sendStatus(http.StatusOK)
-				}
-				return link.sendPackets(test.packetCount)
-			})
+			network := startFakeNetwork(t, 10, func(receivedRequest) behaviour { return link.sendPackets(test.packetCount) })
 			network.readTimeout = 10 * time.Second
 			answerCount := len(network.runReads(test.readCount, 0))
 			if counters := network.client.GetCounters(); answerCount != test.readCount || int(counters.Hedges) > test.maxHedgeCount {
