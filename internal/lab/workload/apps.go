@@ -24,14 +24,27 @@ type appFactory struct {
 	zone     uint8
 }
 
-// newAppFactory requires endpoints that newWriterClients has accepted. Every app has the whole list, and never refreshes it.
-func newAppFactory(template client.Config, zone uint8) appFactory {
-	list, err := client.NewEndpointList(template.ClusterID, template.Endpoints)
+// attachEndpointList gives template the zones of its endpoints, which newWriterClients must have accepted. The client never
+// refreshes that list.
+func (c Config) attachEndpointList(template client.Config) client.Config {
+	urlsByZone, nodeZones := make([][]string, c.getZoneCount()), c.Scenario.AssignZones()
+	for index, url := range template.Endpoints {
+		zone := 0
+		if nodeZones != nil {
+			zone = nodeZones[index]
+		}
+		urlsByZone[zone] = append(urlsByZone[zone], url)
+	}
+	list, err := client.NewZonedEndpointList(template.ClusterID, urlsByZone)
 	if err != nil {
 		panic(err)
 	}
 	template.EndpointList, template.Endpoints, template.DisableEndpointRefresh = list, nil, true
-	return appFactory{template, zone}
+	return template
+}
+
+func newAppFactory(config Config, template client.Config, zone uint8) appFactory {
+	return appFactory{config.attachEndpointList(template), zone}
 }
 
 func (f appFactory) createApp() zonedClient { return zonedClient{mustCreateClient(f.template), f.zone} }
@@ -51,7 +64,7 @@ func createPooledApps(config Config, pool *dialing.Pool, zone uint8) clientSet {
 	for index, endpoint := range config.Endpoints {
 		plainEndpoints[index] = strings.Replace(endpoint, "https://", "http://", 1)
 	}
-	return newAppFactory(client.Config{ClusterID: config.ClusterID, Endpoints: plainEndpoints, DialContext: pool.DialContext}, zone).createApps(config)
+	return newAppFactory(config, client.Config{ClusterID: config.ClusterID, Endpoints: plainEndpoints, DialContext: pool.DialContext}, zone).createApps(config)
 }
 
 // readerApps holds the legitimate readers of one generator in one zone.
@@ -67,7 +80,7 @@ func newReaderApps(config Config, zone int) *readerApps {
 	dialer := config.newZoneDialer(zone)
 	apps := &readerApps{
 		dialer: dialer, pool: dialing.NewPool(dialer, len(config.Endpoints)*config.getZoneCount()),
-		unpooled: newAppFactory(client.Config{
+		unpooled: newAppFactory(config, client.Config{
 			ClusterID: config.ClusterID, Endpoints: config.Endpoints, TLSConfig: config.TLSConfig,
 			DialContext: dialer.DialContext, DisableKeepAlives: true,
 		}, uint8(zone)),

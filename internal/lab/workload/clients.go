@@ -91,7 +91,8 @@ func newWriterClients(config Config) (*writerClients, error) {
 	writerCount := min(writerConnectionBudget/len(config.Endpoints), maxWriterCount)
 	for range max(writerCount/config.getZoneCount(), 1) {
 		for zone := range config.getZoneCount() {
-			writers.reliable = append(writers.reliable, zonedClient{mustCreateClient(config.buildWriterConfig(config.Endpoints, zone, 0)), uint8(zone)})
+			template := config.attachEndpointList(config.buildWriterConfig(config.Endpoints, zone, 0))
+			writers.reliable = append(writers.reliable, zonedClient{mustCreateClient(template), uint8(zone)})
 		}
 	}
 	return writers, nil
