@@ -190,7 +190,7 @@ func (call *call) isStopped() bool {
 }
 
 func (call *call) isCurrentAttempt(attempt *reply) bool {
-	return call.request != nil && attempt.index < len(call.attempts) && call.attempts[attempt.index] == attempt
+	return call.class != nil && attempt.index < len(call.attempts) && call.attempts[attempt.index] == attempt
 }
 
 // updatePolicy does nothing for an attempt from before replaceRequest.

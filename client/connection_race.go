@@ -57,7 +57,7 @@ func (race *connectionRace) startRacers() (count int) {
 	if race.winner != nil || !call.isCurrentAttempt(race.attempt) {
 		return 0
 	}
-	urls := call.policy.StartConnectionRace(race.attempt.index, client.getTime())
+	urls := call.policy.StartConnectionRace(client.getTime())
 	for _, url := range urls {
 		race.startDial(client.getEndpoint(url))
 	}

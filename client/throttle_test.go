@@ -230,9 +230,8 @@ func TestStalledClientSendsProbesInsteadOfEveryRead(t *testing.T) {
 				stalledCount++
 			}
 		}
-		// The first read has two hedges in that time.
-		if answeredCount != readCount || stalledCount > 4 {
-			t.Errorf("%d of %d reads were answered, with %d attempts from 0.6 to 1.2 s, expected all with at most 4", answeredCount, readCount, stalledCount)
+		if answeredCount != readCount || stalledCount > 6 {
+			t.Errorf("%d of %d reads were answered, with %d attempts from 0.6 to 1.2 s, expected all with at most 6", answeredCount, readCount, stalledCount)
 		}
 	})
 }

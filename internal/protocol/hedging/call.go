@@ -179,8 +179,13 @@ func (c *Call) getPendingCount() int { return len(c.attempts) - c.endedCount }
 
 func (c *Call) getLastStart() time.Duration { return c.attempts[len(c.attempts)-1].startedAt }
 
+// isStalled exempts the first attempt of a write, and the first hedge of a read, whose first attempt may have been late already.
 func (c *Call) isStalled() bool {
-	return c.class.stall.needsProbe(c.stallTicket, c.failureCount) && (c.class.withholdsFirstAttempts || len(c.attempts) > 0)
+	isExempt := len(c.attempts) == 0
+	if c.class.withholdsFirstAttempts {
+		isExempt = len(c.attempts) == 1 && c.failureCount == 0
+	}
+	return !isExempt && c.class.stall.needsProbe(c.stallTicket, c.failureCount)
 }
 
 // getProbeTime returns the time until which the stall detector or the throttle withholds the call, or zero.

@@ -31,7 +31,7 @@ func (r *modelRun) openConnection(read *modelRead, index int, done func(name str
 					r.openSpare(read, name)
 				}
 			case !isConnected:
-				for _, name := range read.call.StartConnectionRace(index, r.now) {
+				for _, name := range read.call.StartConnectionRace(r.now) {
 					dialNode(name)
 				}
 			}

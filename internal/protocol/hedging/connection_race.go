@@ -16,9 +16,9 @@ const (
 
 // StartConnectionRace returns further nodes to connect to, once for each call. The owner calls it for an attempt that has had
 // no connection for ConnectionRaceDelay, sends the request only on the first TCP connection that opens, and closes the others.
-func (c *Call) StartConnectionRace(index int, now time.Duration) (nodes []string) {
+func (c *Call) StartConnectionRace(now time.Duration) (nodes []string) {
 	isCongested := now < c.class.backoffUntil || c.class.throttle.isActive(now)
-	if c.hasRaced || isCongested || c.attempts[index].kind == EarlyHedge || c.round > lastEarlyRound {
+	if c.hasRaced || isCongested || c.round > lastEarlyRound {
 		return nil
 	}
 	c.hasRaced = true

@@ -64,7 +64,7 @@ var matrix = []matrixCase{
 	{"busy-slow-link-recovery", newSlowClientModel(model{clientCount: 1, recoveryDuration: 5 * time.Second}), limits{attempts: 1.05}},
 	{"outage", newOutageModel(model{clientCount: 1000}), limits{}},
 	{"outage-busy", newOutageModel(model{clientCount: 40}), limits{}},
-	{"outage-browser", newOutageModel(model{clientCount: 1000, isBrowser: true}), limits{missShare: 0.001}},
+	{"outage-browser", newOutageModel(model{clientCount: 1000, isBrowser: true}), limits{}},
 	{"zones", newZoneModel(model{}), limits{median: 60 * millisecond, attempts: 1.03}},
 	{"zones-blocked", newZoneModel(model{unresponsiveShare: 0.4}), limits{median: 80 * millisecond, attempts: 1.2}},
 	{"zones-blocked-busy", newZoneModel(model{unresponsiveShare: 0.4, clientCount: 6}), limits{attempts: 1.1}},

@@ -77,9 +77,13 @@ func (c *Call) RecordProbeAnswer(index, receivedSize int, now time.Duration) {
 }
 
 // hasResponsiveUpload reports whether an upload probably advances on a slow link. One without reported progress may be lost
-// behind a load balancer, so it counts only for the time that the call's duplicates may take.
+// behind a load balancer, so it counts only for the time that the call's duplicates may take, or that a recent upload has taken.
 func (c *Call) hasResponsiveUpload(now time.Duration) bool {
-	lostAt := c.getLastStart() + time.Duration(c.bodySize*(len(c.attempts)-1))*duplicateDelayPerByte
+	duration := time.Duration(c.bodySize*(len(c.attempts)-1)) * duplicateDelayPerByte
+	if sample := c.class.uplink.smallSample; sample.answeredAt > c.attempts[0].startedAt-maxDuplicateDelay {
+		duration = max(duration, sample.duration)
+	}
+	lostAt := c.getLastStart() + duration + c.class.schedule.MaxDelay
 	return slices.ContainsFunc(c.attempts, func(upload attempt) bool {
 		return upload.isResponsive(now) && (upload.receivedSize > 0 || now < lostAt)
 	})
