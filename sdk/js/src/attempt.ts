@@ -1,6 +1,6 @@
-import type { PlannedAttempt } from "./hedging/call-policy.js";
+import type { PlannedAttempt } from "./hedging/planned-attempt.js";
 import { type PendingAttempt, PendingAttempts } from "./pending-attempts.js";
-import type { Reply } from "./reply.js";
+import type { ProgressListener, Reply } from "./reply.js";
 import type { Request, Transport } from "./transport.js";
 
 /** Ends an attempt of a call with a distant deadline. */
@@ -25,14 +25,14 @@ export class Attempt implements PendingAttempt {
     readonly request: Request,
   ) {}
 
-  async sendRequest(transport: Transport, onProgress: (size: number) => void): Promise<CompletedAttempt> {
+  async sendRequest(transport: Transport, onProgress: ProgressListener): Promise<CompletedAttempt> {
     this.scheduleAbort(MAX_ATTEMPT_DURATION_MS);
     const pending = transport.attemptsByUrl.get(this.plan.node) ?? new PendingAttempts();
     transport.attemptsByUrl.set(this.plan.node, pending);
     pending.addAttempt(this);
-    const reply = await transport.sendRequest(this.plan, this.request, this.controller, (size) => {
+    const reply = await transport.sendRequest(this.plan, this.request, this.controller, (size, totalSize) => {
       pending.recordResponse(this);
-      onProgress(size);
+      onProgress(size, totalSize);
     });
     if (reply.status !== 0) {
       pending.recordResponse(this);

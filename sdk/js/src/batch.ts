@@ -62,7 +62,7 @@ async function readBatch(transport: Transport, missing: string[], items: Items, 
   await awaitRead(call, (reply) => {
     if (
       reply.status === 0 &&
-      call.download.leading.size > 0 &&
+      call.downloads.count > 0 &&
       performance.now() - requestChangedAt > MIN_TRUNCATION_DELAY_MS
     ) {
       // The response may be too large for the transfer timeout.

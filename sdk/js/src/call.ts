@@ -1,21 +1,17 @@
 import { Attempt, type CompletedAttempt } from "./attempt.js";
 import { createRequestId } from "./binding.js";
-import { DownloadProgress, LINK_PROBE_INTERVAL_MS, MAX_DUPLICATE_SIZE, type Download } from "./download.js";
 import { ShiftKVError } from "./errors.js";
-import { CallPolicy, MIN_UPLOAD_SIZE, PROBE_TIMEOUT_MS, type PlannedAttempt } from "./hedging/call-policy.js";
+import { CallPolicy, SPARE_DELAY_MS } from "./hedging/call-policy.js";
+import { Downloads, MIN_DOWNLOAD_SIZE } from "./hedging/downloads.js";
+import { isPending, type PlannedAttempt } from "./hedging/planned-attempt.js";
 import type { TrafficClass } from "./hedging/traffic-class.js";
+import { MIN_UPLOAD_SIZE, recordProbeAnswer } from "./hedging/uploads.js";
+import { measureRoundTrip, startProbe } from "./probe.js";
 import { getReplyError, isRejection, isShardFull, type Reply } from "./reply.js";
-import { createReadRequest, type Request, type Transport } from "./transport.js";
+import type { Request, Transport } from "./transport.js";
 import type { CallOptions } from "./types.js";
 
 const DEFAULT_TIMEOUT_MS = { read: 5000, write: 15_000 };
-/** A response is large from this many bytes on, which the body in its first full packet exceeds. */
-const LARGE_RESPONSE_SIZE = 800;
-/** A download causes a probe after this long. */
-const LINK_PROBE_DELAY_MS = 600;
-const FULL_PACKET_SIZE = 1400;
-/** Up to this much of the time before a download counts as distance, which delays the probe too. */
-const MAX_DISTANCE_DELAY_MS = 300;
 /**
  * How long an attempt may outlive its call. An abort closes an HTTP/1.1 connection, so a slow node gets time to
  * reply. An unresponsive node must not occupy the browser's six connections to it, or keep a Node.js process running.
@@ -33,9 +29,9 @@ export class Call {
   private readonly signal: AbortSignal | undefined;
   private lastFailure: CompletedAttempt | undefined;
   private readonly trafficClass: TrafficClass;
-  readonly download = new DownloadProgress();
-  private readonly downloads = new Map<Attempt, Download>();
+  readonly downloads = new Downloads();
   private readonly probes: Attempt[] = [];
+  private readonly spareTimer: ReturnType<typeof setTimeout> | undefined;
   private resumeWaiter: (() => void) | undefined;
   private readonly notifyWaiter = () => this.resumeWaiter?.();
 
@@ -57,6 +53,10 @@ export class Call {
     transport.recordCall(request);
     this.trafficClass = transport.trafficClasses[request.kind];
     this.replaceRequest(request);
+    // A browser's reader is usually new, and its first node may be blocked. A server process soon has connections.
+    if ("location" in globalThis && transport.counters.attempts === 0) {
+      this.spareTimer = setTimeout(() => void this.openSpare(), SPARE_DELAY_MS);
+    }
   }
 
   /** Restarts the schedule for `request`. Replies to earlier requests still arrive. */
@@ -76,6 +76,7 @@ export class Call {
 
   stop(): void {
     this.replaceRequest(undefined);
+    clearTimeout(this.spareTimer);
     this.signal?.removeEventListener("abort", this.notifyWaiter);
     this.transport.closeListeners.delete(this.notifyWaiter);
     [...this.pendingAttempts, ...this.probes].forEach((attempt) => attempt.scheduleAbort(LOSING_ATTEMPT_TIMEOUT_MS));
@@ -93,6 +94,7 @@ export class Call {
       if (now >= until || this.signal?.aborted || this.transport.isClosed) {
         return undefined;
       }
+      this.policy?.reviewDownloads(this.downloads, this.deadline, now);
       for (let plan; (plan = this.policy?.startAttempt(now));) {
         plan.requestId = createRequestId();
         this.startAttempt(new Attempt(plan, this.request));
@@ -112,13 +114,16 @@ export class Call {
     this.pendingAttempts.forEach((attempt) => (attempt.hasLost = true));
     if (this.policy?.attempts.includes(plan)) {
       this.policy.recordAnswer(plan, performance.now());
-      this.transport.linkSample = this.download.getLinkSample() ?? this.transport.linkSample;
+      const probedNode = this.transport.selector.startZoneProbe(this.trafficClass, performance.now());
+      if (probedNode) {
+        void measureRoundTrip(this.transport, probedNode);
+      }
     }
   }
 
   recordFailure(failure: CompletedAttempt): void {
-    // `reviewUploads` has counted an attempt that it aborted. A discarded one must not cause a retry.
-    if (failure.plan.isFailed || failure.isDiscarded) {
+    // The policy has counted an attempt that it aborted. A discarded one must not cause a retry.
+    if (!isPending(failure.plan) || failure.isDiscarded) {
       return;
     }
     // An explanation from a node is more useful to the caller than a later network error.
@@ -133,7 +138,7 @@ export class Call {
       this.policy.recordDecline(plan, now);
     } else if (isShardFull(reply)) {
       // This Retry-After applies to the write, and not to the node.
-      this.policy.recordFailure(plan, now, 0);
+      this.policy.recordError(plan, now, reply.shard ?? 0);
       this.policy.restartRound(now + reply.retryAfterMs);
     } else if (reply.isClusterOverloaded) {
       this.policy.recordClusterOverload(plan, now, reply.retryAfterMs);
@@ -141,8 +146,10 @@ export class Call {
       this.policy.recordOverloadAlert(plan, now);
     } else if (reply.status === 0 && reply.retryAfterMs === 0) {
       this.policy.recordConnectionFailure(plan, now);
+    } else if (reply.retryAfterMs > 0) {
+      this.policy.recordRefusal(plan, now, reply.retryAfterMs);
     } else {
-      this.policy.recordFailure(plan, now, reply.retryAfterMs);
+      this.policy.recordError(plan, now, reply.shard ?? 0);
     }
   }
 
@@ -155,7 +162,7 @@ export class Call {
       return new ShiftKVError("aborted", "the call was aborted by its signal", { cause: this.signal.reason });
     }
     const message = `no node gave a final answer in ${this.attempts.length} attempts before the timeout`;
-    if (this.policy?.attempts.length === 0 && this.trafficClass.throttle.isActive(performance.now())) {
+    if (this.policy?.attempts.length === 0) {
       const reason = "the client withholds reads after timeouts or an overload of the cluster";
       return new ShiftKVError("timeout", `${message}; ${reason}`);
     }
@@ -168,65 +175,48 @@ export class Call {
   }
 
   /** Keeps duplicates of a large response from sharing a slow link. */
-  private recordProgress(attempt: Attempt, size: number): void {
-    if (size < LARGE_RESPONSE_SIZE) {
+  private recordProgress(attempt: Attempt, size: number, totalSize: number | undefined): void {
+    if (size < MIN_DOWNLOAD_SIZE || size === totalSize || !isPending(attempt.plan)) {
       return;
     }
     const now = performance.now();
-    const { number = this.downloads.size + 1, startedAt = now } = this.downloads.get(attempt) ?? {};
-    const received = { number, size, requestedAt: attempt.plan.startedAt, startedAt, receivedAt: now };
-    this.downloads.set(attempt, received);
-    if (!this.download.recordProgress(received)) {
+    const { isKept, hasNewRate } = this.downloads.recordProgress(attempt, size, totalSize, now);
+    if (!isKept) {
+      if (this.policy?.attempts.includes(attempt.plan)) {
+        this.policy.recordAbort(attempt.plan, now);
+      }
       attempt.abortRequest();
-    } else if (this.policy && now - startedAt >= LINK_PROBE_DELAY_MS) {
-      this.reviewLink(attempt.plan.node, received);
     }
-    // A probe also passes a full link with fair queuing, so the hedge that it allows starts a round after this packet.
-    this.policy?.restartRound(this.download.getLastProgress(this.transport.linkSample));
-  }
-
-  private reviewLink(slowNode: string, { size, requestedAt, startedAt, receivedAt: now }: Download): void {
-    if (size > MAX_DUPLICATE_SIZE || now < this.transport.nextLinkProbeAt) {
-      return;
-    }
-    this.transport.nextLinkProbeAt = now + LINK_PROBE_INTERVAL_MS;
-    const packetDuration = ((now - startedAt) * FULL_PACKET_SIZE) / size;
-    const distanceDelay = Math.min(Math.max(startedAt - requestedAt - packetDuration, 0), MAX_DISTANCE_DELAY_MS);
-    void this.probeLink(slowNode, now + distanceDelay + packetDuration / 2);
-  }
-
-  /**
-   * A duplicate of a response of up to MAX_DUPLICATE_SIZE bytes would fill a slow link before it can be compared. A
-   * probe of another node comes first: on a full link, its response waits behind the download's packets.
-   */
-  private async probeLink(slowNode: string, deadline: number): Promise<void> {
-    const node = this.transport.selector.drawNode(performance.now(), (node) => node !== slowNode) ?? slowNode;
-    const { status } = await this.sendProbe(node, "/livez");
-    if (status === 200 && performance.now() < deadline) {
-      this.download.recordIdleLink();
+    if (hasNewRate) {
+      this.notifyWaiter();
     }
   }
 
   /** Keeps duplicates of a large body from sharing a slow link. */
   private reviewUploads(now: number): void {
     const { probed = [], aborted = [] } = this.policy?.reviewUploads(now) ?? {};
-    probed.forEach((plan) => void this.probeNode(plan));
+    probed.forEach((plan) => void this.probeUpload(plan));
     this.attempts.filter(({ plan }) => aborted.includes(plan)).forEach((attempt) => attempt.abortRequest());
   }
 
-  private async sendProbe(node: string, target: string): Promise<Reply> {
-    const probe = new Attempt({ node, kind: "first", startedAt: performance.now() }, createReadRequest(target, "HEAD"));
-    const completion = probe.sendRequest(this.transport, () => {});
-    probe.scheduleAbort(PROBE_TIMEOUT_MS);
+  /** The probe ends soon after the call. */
+  private sendProbe(node: string, query?: string): Promise<Reply> {
+    const { probe, reply } = startProbe(this.transport, node, query);
     this.probes.push(probe);
-    return (await completion).reply;
+    return reply;
   }
 
-  private async probeNode(plan: PlannedAttempt): Promise<void> {
-    const { status, receivedSize = 0 } = await this.sendProbe(plan.node, `/livez?upload=${plan.requestId}`);
+  private async probeUpload(plan: PlannedAttempt): Promise<void> {
+    const { status, receivedSize = 0 } = await this.sendProbe(plan.node, `?upload=${plan.requestId}`);
     if (status === 200) {
-      plan.receivedSize = Math.max(plan.receivedSize ?? 0, receivedSize);
-      plan.responsiveUntil = performance.now() + PROBE_TIMEOUT_MS;
+      recordProbeAnswer(plan, receivedSize, performance.now());
+    }
+  }
+
+  private async openSpare(): Promise<void> {
+    const node = this.policy?.openSpare(performance.now());
+    if (node && (await this.sendProbe(node)).status === 200) {
+      this.transport.selector.recordSpare(node);
     }
   }
 
@@ -241,16 +231,12 @@ export class Call {
     this.attempts.push(attempt);
     this.pendingAttempts.add(attempt);
     void attempt
-      .sendRequest(this.transport, (size) => this.recordProgress(attempt, size))
+      .sendRequest(this.transport, (size, totalSize) => this.recordProgress(attempt, size, totalSize))
       .then((completed) => {
         const { plan, reply } = completed;
+        this.downloads.recordEnd(attempt);
         if (!this.policy && (!reply.error || isRejection(reply))) {
-          this.transport.selector.recordLateAnswer(
-            plan.node,
-            this.trafficClass.getHedgeDelay(),
-            plan.startedAt,
-            performance.now(),
-          );
+          this.transport.selector.recordLateAnswer(plan.node, this.trafficClass, plan.startedAt, performance.now());
         }
         this.completedAttempts.push(completed);
         this.notifyWaiter();

@@ -10,15 +10,21 @@ export interface Roster {
   version: bigint;
   digest?: bigint | undefined;
   urls: readonly string[];
+  /** Is empty, or partitions `urls`. */
+  urlsByZone: readonly (readonly string[])[];
 }
 
 /** Throws a `TypeError` if `source` is invalid. With `requiresSecureTransport`, each URL must be https or on loopback. */
 export function parseRoster(source: unknown, requiresSecureTransport: boolean): Roster {
   if (Array.isArray(source) && source.length > 0) {
-    return { version: 0n, urls: [...new Set(source.map((text) => parseBaseURL(text, requiresSecureTransport)))] };
+    return {
+      version: 0n,
+      urlsByZone: [],
+      urls: [...new Set(source.map((text) => parseBaseURL(text, requiresSecureTransport)))],
+    };
   }
-  const { format, cluster_id, version, digest, urls: patterns }: Partial<EndpointList> = Object(source);
-  if (format !== 1 || !Array.isArray(patterns)) {
+  const { format, cluster_id, version, digest, urls: patterns, zones = [] }: Partial<EndpointList> = Object(source);
+  if (format !== 1 || !Array.isArray(patterns) || !Array.isArray(zones) || !zones.every(Array.isArray)) {
     throw new TypeError(
       'endpoints must be the parsed output of "shiftkv endpoints export", or an array of at least one URL',
     );
@@ -29,16 +35,30 @@ export function parseRoster(source: unknown, requiresSecureTransport: boolean): 
     version: parseVersion(version) ?? 0n,
     digest: parseVersion(digest),
     urls,
+    urlsByZone: partitionURLs(urls, zones),
   };
 }
 
+/** Ignores a URL of `zones` that is not in `urls`. The URLs of no zone form another. */
+function partitionURLs(urls: readonly string[], zones: readonly (readonly string[])[]): string[][] {
+  const [zoneNumbers, urlsByZone] = [new Map<string, number>(), [[], ...zones].map((): string[] => [])];
+  let remainingCount = MAX_ENDPOINT_COUNT;
+  zones.forEach((patterns, index) => {
+    const zoneURLs = expandPatterns(patterns, remainingCount);
+    remainingCount -= zoneURLs.length;
+    zoneURLs.forEach((url) => zoneNumbers.set(parseBaseURL(url, false), index + 1));
+  });
+  urls.forEach((url) => urlsByZone[zoneNumbers.get(url) ?? 0]!.push(url));
+  return urlsByZone.filter((zoneURLs) => zoneURLs.length > 0);
+}
+
 /** A pattern has at most one range, such as {01..16}, whose numbers are padded to the length of the first. */
-function expandPatterns(patterns: readonly string[]): string[] {
+function expandPatterns(patterns: readonly string[], maxCount = MAX_ENDPOINT_COUNT): string[] {
   const urls: string[] = [];
   for (const pattern of patterns) {
     const [, prefix, first, last, suffix] = /^([^{}]*)(?:\{(\d{1,9})\.\.(\d{1,9})\}([^{}]*))?$/.exec(pattern) ?? [];
     const count = first ? Number(last) - Number(first) + 1 : 1;
-    if (prefix === undefined || count < 1 || urls.length + count > MAX_ENDPOINT_COUNT) {
+    if (prefix === undefined || count < 1 || urls.length + count > maxCount) {
       throw new TypeError(
         `endpoint ${JSON.stringify(pattern)} has an invalid range, or exceeds ${MAX_ENDPOINT_COUNT} URLs`,
       );

@@ -20,6 +20,8 @@ export interface Reply {
   isClusterOverloaded?: boolean | undefined;
   /** Whether the response is an error of a shiftkv node, as opposed to one of a proxy. */
   isProblem: boolean;
+  /** The shard that an error names. */
+  shard?: number | undefined;
   /** Whether the connection was refused. Only Node.js reveals that. */
   isConnectionRefused?: boolean;
   /** Whether a node refused the TLS handshake for an overload of the cluster. Only Node.js reveals that. */
@@ -28,11 +30,10 @@ export interface Reply {
   error?: ShiftKVError | undefined;
 }
 
-async function readBody(
-  response: Response,
-  signal: AbortSignal,
-  onProgress: (size: number) => void,
-): Promise<Uint8Array> {
+/** Receives the size of the body so far, and its final size if the response states that. */
+export type ProgressListener = (size: number, totalSize: number | undefined) => void;
+
+async function readBody(response: Response, signal: AbortSignal, onProgress: ProgressListener): Promise<Uint8Array> {
   const reader = response.body?.getReader?.();
   if (!reader) {
     return new Uint8Array(await response.arrayBuffer());
@@ -44,10 +45,11 @@ async function readBody(
     cancelBody();
   }
   const chunks: [Uint8Array, number][] = [];
+  const totalSize = parseInteger(response.headers.get("Shiftkv-Size"));
   let size = 0;
   for (let chunk; (chunk = (await reader.read()).value);) {
     chunks.push([chunk, size]);
-    onProgress((size += chunk.length));
+    onProgress((size += chunk.length), totalSize);
   }
   signal.removeEventListener("abort", cancelBody);
   if (signal.aborted) {
@@ -64,7 +66,7 @@ export async function decodeResponse(
   response: Response,
   method: string,
   signal: AbortSignal,
-  onProgress: (size: number) => void,
+  onProgress: ProgressListener,
 ): Promise<Reply> {
   const { status, headers } = response;
   const body = await readBody(response, signal, onProgress);
@@ -84,9 +86,14 @@ export async function decodeResponse(
     return { ...failure, isProblem: false, error: createUnexpectedResponseError(status) };
   }
   const code = problemType.slice(PROBLEM_TYPE_PREFIX.length);
-  const { title = code, detail } = parseJSONObject(body);
+  const { title = code, detail, shard } = parseJSONObject(body);
   const message = `HTTP ${status}: ${JSON.stringify(detail ? `${title}: ${detail}` : title)}`;
-  return { ...failure, isProblem: true, error: new ShiftKVError(code, message) };
+  return {
+    ...failure,
+    isProblem: true,
+    shard: typeof shard === "number" ? shard : undefined,
+    error: new ShiftKVError(code, message),
+  };
 }
 
 export function decodeNetworkError(cause: unknown): Reply {

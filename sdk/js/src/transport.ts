@@ -1,13 +1,12 @@
 import { checkRequestId, ClusterBinding, createRequestId } from "./binding.js";
 import { discoverClusterId } from "./discovery.js";
-import { EMPTY_DOWNLOAD } from "./download.js";
 import { prependParameter } from "./encoding.js";
 import { parseRoster, type Roster } from "./endpoint-list.js";
-import type { PlannedAttempt } from "./hedging/call-policy.js";
+import type { PlannedAttempt } from "./hedging/planned-attempt.js";
 import { Selector } from "./hedging/selector.js";
 import { READ_SCHEDULE, TrafficClass, WRITE_SCHEDULE } from "./hedging/traffic-class.js";
 import type { PendingAttempts } from "./pending-attempts.js";
-import { decodeNetworkError, decodeResponse, type Reply } from "./reply.js";
+import { decodeNetworkError, decodeResponse, type ProgressListener, type Reply } from "./reply.js";
 import type { ClientConfig } from "./types.js";
 
 /** What every attempt of a call sends. Only the kind `write` carries the token. */
@@ -27,12 +26,12 @@ export function createReadRequest(target: string, method: "GET" | "HEAD" = "GET"
 export class Transport {
   roster: Roster;
   readonly selector: Selector;
-  readonly trafficClasses = { read: new TrafficClass(READ_SCHEDULE), write: new TrafficClass(WRITE_SCHEDULE) };
+  readonly trafficClasses = {
+    read: new TrafficClass(READ_SCHEDULE, performance.now(), Math.random),
+    write: new TrafficClass(WRITE_SCHEDULE, performance.now(), Math.random),
+  };
   onCall: (() => void) | undefined;
   isClosed = false;
-  nextLinkProbeAt = 0;
-  /** The latest download that has shown a rate which the link can carry. */
-  linkSample = EMPTY_DOWNLOAD;
   readonly counters = { reads: 0, writes: 0, attempts: 0, hedges: 0, retries: 0 };
   /** Called by `close`. Every call and every attempt in progress has one entry. */
   readonly closeListeners = new Set<() => void>();
@@ -51,7 +50,7 @@ export class Transport {
     this.roster = this.parseEndpoints(config.endpoints);
     this.cluster = new ClusterBinding(config.clusterId ?? this.roster.clusterId, config.token);
     this.checkCluster(this.roster);
-    this.selector = new Selector(this.roster.urls);
+    this.selector = new Selector(this.roster.urls, this.roster.urlsByZone, Math.random);
   }
 
   get hasToken(): boolean {
@@ -64,7 +63,7 @@ export class Transport {
     this.checkCluster(roster);
     if (roster.version >= this.roster.version) {
       this.roster = roster;
-      this.selector.setNodes(roster.urls);
+      this.selector.setNodes(roster.urls, roster.urlsByZone);
     }
     return this.roster === roster;
   }
@@ -84,7 +83,7 @@ export class Transport {
     plan: PlannedAttempt,
     request: Request,
     controller: AbortController,
-    onProgress: (size: number) => void,
+    onProgress: ProgressListener,
   ): Promise<Reply> {
     if (!this.cluster.id && this.roster.urls.length > 1) {
       try {
@@ -109,7 +108,7 @@ export class Transport {
     { node, kind, requestId = createRequestId() }: Pick<PlannedAttempt, "node" | "kind" | "requestId">,
     request: Request,
     controller: AbortController,
-    onProgress: (size: number) => void,
+    onProgress: ProgressListener,
   ): Promise<Reply> {
     const { fetch = globalThis.fetch, token } = this.#config;
     const abortRequest = () => controller.abort();

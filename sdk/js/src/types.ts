@@ -11,6 +11,8 @@ export interface EndpointList {
   version: string;
   digest: string;
   urls: readonly string[];
+  /** Repeats the URLs of each zone, if there are several. A client prefers the zones that are near to it. */
+  zones?: readonly (readonly string[])[] | undefined;
 }
 
 /** A synchronous store, such as `localStorage`. */

@@ -91,82 +91,49 @@ test("slow reads through one URL keep their first attempts if no connection limi
 test("a read hedges around a slow download of under 32 KiB", async (t) => {
   const [slowLink, fastLink] = [createLink(175), createLink(20)];
   const { client, runUntilSettled } = createFakeNetwork(t, (request, index) =>
-    request.method === "HEAD" ? new Response() : sendPackets(request, index === 0 ? slowLink : fastLink, 21),
+    sendPackets(request, index === 0 ? slowLink : fastLink, 21),
   );
   assert.ok(await runUntilSettled(client.get("key", { timeoutMs: 2000 })));
 });
 
 test("a download that takes 3.7 s of a slow link is not duplicated", async (t) => {
   const link = createLink(175);
-  const { client, runUntilSettled } = createFakeNetwork(t, (request) =>
-    request.method === "HEAD" ? sleepFor(175).then(() => new Response()) : sendPackets(request, link, 21),
-  );
+  const { client, runUntilSettled } = createFakeNetwork(t, (request) => sendPackets(request, link, 21));
   assert.ok(await runUntilSettled(client.get("key", { timeoutMs: 3800 })));
 });
 
-for (const [name, readCount, slowCount, lostProbeCount, packetCount, packetDurationMs, timeoutMs] of [
-  ["concurrent reads hedge around slow downloads", 8, 8, 0, 21, 175, 2000],
-  ["a read of 29 KB hedges around two slow downloads", 1, 2, 0, 21, 175, 2000],
-  ["a read of 100 KB hedges around two slow downloads", 1, 2, 0, 72, 175, 2000],
-  ["a read of 1 MiB hedges around two slow downloads", 1, 2, 0, 748, 8, 2000],
-  ["a read hedges around three slow downloads", 1, 3, 0, 72, 175, 4000],
-  ["a read hedges in time after a lost probe of the link", 1, 1, 1, 21, 175, 2000],
+for (const [name, readCount, slowCount, packetCount, packetDurationMs, timeoutMs, maxLatencyMs = timeoutMs] of [
+  ["concurrent reads hedge around slow downloads", 8, 8, 21, 175, 2000],
+  ["a read of 29 KB hedges around two slow downloads", 1, 2, 21, 175, 2000],
+  ["a read of 100 KB hedges around two slow downloads", 1, 2, 72, 175, 2000],
+  ["a read of 1 MiB hedges around two slow downloads", 1, 2, 748, 8, 2000],
+  ["a read hedges around three slow downloads", 1, 3, 72, 175, 4000],
+  ["a read with the default timeout hedges around a slow download within 2 s", 1, 1, 21, 175, 5000, 2000],
 ] as const) {
   test(name, async (t) => {
-    let [downloadCount, probeCount] = [0, 0];
-    const respond = (request: SentRequest) => {
-      if (request.method === "HEAD") {
-        return ++probeCount <= lostProbeCount ? undefined : new Response();
-      }
-      return sendPackets(
-        request,
-        ++downloadCount <= slowCount ? createLink(packetDurationMs) : async () => {},
-        packetCount,
-      );
-    };
+    const respond = (request: SentRequest, index: number) =>
+      sendPackets(request, index < slowCount ? createLink(packetDurationMs) : async () => {}, packetCount);
     const { client, runUntilSettled } = createFakeNetwork(t, respond, { endpoints: listEndpoints(10) });
-    const reads = Array.from({ length: readCount }, () => client.get("key", { timeoutMs }));
-    const results = await runUntilSettled(Promise.allSettled(reads));
-    const failureCount = results.filter(({ status }) => status === "rejected").length;
-    if (lostProbeCount > 0) {
-      expectFailure(t, "bug-lost-link-probe-delays-read", failureCount > 0);
-    } else if (slowCount > readCount) {
-      expectFailure(t, "bug-second-slow-node-ends-hedging", failureCount > 0);
-    }
-    assert.equal(failureCount, 0);
+    await runUntilSettled(Promise.all(Array.from({ length: readCount }, () => client.get("key", { timeoutMs }))));
+    assert.ok(Date.now() <= maxLatencyMs, `the reads took ${Date.now()} ms`);
   });
 }
 
 test("saturated nodes cause one duplicate of a download", async (t) => {
-  const respond = (request: SentRequest) =>
-    request.method === "HEAD" ? new Response() : sendPackets(request, createLink(50), 72);
+  const respond = (request: SentRequest) => sendPackets(request, createLink(50), 72);
   const { client, runUntilSettled } = createFakeNetwork(t, respond, { endpoints: listEndpoints(10) });
   await runUntilSettled(client.get("key"));
   assert.equal(client.getCounters().hedges, 1);
 });
 
-test("a probe of a link with fair queuing allows a hedge only one round after the last packet", async (t) => {
-  const link = createLink(88);
-  const respond = (request: SentRequest) =>
-    request.method === "HEAD" ? new Response() : sendPackets(request, link, 18);
-  const { client, requests, runUntilSettled } = createFakeNetwork(t, respond, { endpoints: listEndpoints(10) });
-  await runUntilSettled(Promise.all([client.get("a"), client.get("b")]));
-  const probe = requests.find(({ method }) => method === "HEAD")!;
-  const hedge = requests.find(({ url }) => url.searchParams.get("attempt") === "hedge")!;
-  // A packet causes the probe, and the first round of a new client lasts 280 ms.
-  assert.ok(hedge.time - probe.time >= 280, `the hedge started ${hedge.time - probe.time} ms after the probe`);
-});
-
-// With fair queuing, every probe is answered at once, although the link is full.
 for (const [readCount, packetCount, maxHedgeCount, packetDurationMs] of [
   [1, 43, 1, 88],
   [1, 748, 1, 11],
   [16, 18, 4, 11],
 ] as const) {
-  test(`fair queuing causes few duplicates of ${readCount} reads of ${packetCount} packets`, async (t) => {
+  test(`a slow link causes few duplicates of ${readCount} reads of ${packetCount} packets`, async (t) => {
     const link = createLink(packetDurationMs);
-    const respond = (request: SentRequest) =>
-      request.method === "HEAD" ? new Response() : sendPackets(request, link, packetCount);
+    const respond = (request: SentRequest) => sendPackets(request, link, packetCount);
     const { client, runUntilSettled } = createFakeNetwork(t, respond, { endpoints: listEndpoints(10) });
     await runUntilSettled(
       Promise.all(Array.from({ length: readCount }, () => client.get("key", { timeoutMs: 10_000 }))),
@@ -221,10 +188,6 @@ for (const hasLoadBalancer of [false, true]) {
     let failureCount = 0;
     for (let index = 0; index < 3; index++) {
       await runUntilSettled(client.put("key", new Uint8Array(size))).catch(() => failureCount++);
-    }
-    assert.ok(failureCount < 3, "no write was saved");
-    if (hasLoadBalancer) {
-      expectFailure(t, "bug-medium-upload-hedges-starve-writes", failureCount > 0);
     }
     assert.equal(failureCount, 0);
   });

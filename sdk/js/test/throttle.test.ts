@@ -69,9 +69,9 @@ test("one node that reports an overloaded cluster throttles no read", async (t) 
   assert.ok(latencies[450]! < 10, `the slowest reads took ${latencies.slice(450)} ms`);
 });
 
-for (const [cause, handleRequest] of Object.entries<() => Response | undefined>({
+for (const [cause, handleRequest] of Object.entries<() => Promise<Response | undefined> | Response>({
   "an overloaded cluster": () => reportClusterOverload("1"),
-  "a lasting outage": () => undefined,
+  "a link that delays responses beyond the timeout": () => sleepFor(2500).then(() => createValueResponse("v")),
 })) {
   test(`${cause} throttles first attempts until nodes answer again`, async (t) => {
     let hasRecovered = false;
@@ -88,6 +88,18 @@ for (const [cause, handleRequest] of Object.entries<() => Response | undefined>(
     assert.ok(latencies[99]! < 10, `100 concurrent reads after the recovery took ${latencies} ms`);
   });
 }
+
+test("a lasting outage leaves one probe and its hedge in 400 ms, and the reads after it hedge around blocked nodes", async (t) => {
+  let blockedCount = 2;
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ time }) =>
+    time < 12_000 || blockedCount-- > 0 ? undefined : createValueResponse("v"),
+  );
+  const laterReads = sleepFor(12_000).then(() => runReads(client, 250, 20));
+  const [, latencies] = await runUntilSettled(Promise.all([runReads(client, 600, 20), laterReads]));
+  const probeCount = requests.filter(({ time }) => time >= 4000 && time < 12_000).length;
+  assert.ok(probeCount <= 40, `400 reads made ${probeCount} attempts`);
+  assert.equal(latencies.length, 250);
+});
 
 for (const [cause, { readCount, intervalMs }] of Object.entries({
   "a pause with 3 pending reads": { readCount: 3, intervalMs: 0 },

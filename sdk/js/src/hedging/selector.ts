@@ -1,5 +1,9 @@
-// This directory mirrors the Go package internal/protocol/hedging, which explains and measures each rule.
-// All times are values of performance.now(), and all durations are milliseconds.
+// This directory mirrors the Go package internal/protocol/hedging, which explains and measures each rule. Both must
+// pass its testdata/traces.txt. All times are values of performance.now(), and all durations are milliseconds.
+
+import { REPLIES_PER_LOSS, Suspicion } from "./suspicion.js";
+import type { TrafficClass } from "./traffic-class.js";
+import { Zones, type Zone } from "./zones.js";
 
 const CALL_RATE_PER_NODE = 5;
 const BODY_SIZE_PER_CALL = 32 << 10;
@@ -7,28 +11,36 @@ const RATE_WINDOW_MS = 3000;
 const SPARE_NODE_COUNT = 3;
 const MAX_DRAW_COUNT = 8;
 const PROMPT_FACTOR = 4;
-const REPLIES_PER_LOSS = 4;
-const CONFIRMED_LOSS_SCORE = 2 * REPLIES_PER_LOSS;
-const MAX_LOSS_SCORE = 4 * REPLIES_PER_LOSS;
-const MIN_LOSS_INTERVAL_MS = 250;
-const NODES_PER_SUSPICION_FACTOR = 256;
-const MAX_SUSPICION_FACTOR = 8;
 
 type NodeFilter = (node: string) => boolean;
 
 /** Chooses the nodes of one client. */
 export class Selector {
-  private preferred: string[] = [];
+  /** The number of nodes that first attempts share. */
+  width = 1;
+  zones: Zones;
   private callCount = 0;
   private lastCallAt = 0;
-  width = 1;
-  private readonly suspects = new Map<string, { lossScore: number; until: number; nextLossAt: number }>();
+  private answerCount = 0;
+  private hasOpenedSpare = false;
+  private readonly zoneOffset: number;
+  private readonly suspicion = new Suspicion();
+  private readonly drawIndex = (count: number) => Math.floor(this.drawFraction() * count);
 
-  constructor(public nodes: readonly string[]) {}
+  constructor(
+    public nodes: readonly string[],
+    nodesByZone: readonly (readonly string[])[],
+    private readonly drawFraction: () => number,
+  ) {
+    this.zoneOffset = drawFraction();
+    this.zones = new Zones(nodes, nodesByZone, this.zoneOffset);
+  }
 
-  setNodes(nodes: readonly string[]): void {
-    this.nodes = nodes;
-    this.preferred = this.preferred.filter((node) => nodes.includes(node));
+  /** `nodesByZone` is empty, or partitions `nodes`. */
+  setNodes(nodes: readonly string[], nodesByZone: readonly (readonly string[])[]): void {
+    const preferred = this.zones.all.flatMap((zone) => zone.preferred);
+    [this.nodes, this.zones] = [nodes, new Zones(nodes, nodesByZone, this.zoneOffset)];
+    preferred.forEach((node) => this.recordSpare(node));
   }
 
   recordCall(now: number, bodySize: number): void {
@@ -38,87 +50,99 @@ export class Selector {
     this.width = 1 + Math.floor((1000 * this.callCount) / RATE_WINDOW_MS / CALL_RATE_PER_NODE);
   }
 
-  selectNode(now: number, isEligible: NodeFilter): string | undefined {
-    const index = drawIndex(this.width);
-    const preferred = index < this.preferred.length ? findFromIndex(this.preferred, index, isEligible) : undefined;
-    const node = preferred ?? this.drawNode(now, isEligible);
-    if (node && !preferred) {
-      this.addPreferred(node);
-    }
+  selectFirstNode(now: number): string {
+    return this.selectFromZone(...this.zones.selectNearZone(this.width, this.drawIndex), now, () => true)!;
+  }
+
+  /** Returns a node for a call that has asked `triedNodes`. */
+  selectNextNode(now: number, triedNodes: readonly string[], isEligible: NodeFilter): string | undefined {
+    let node: string | undefined;
+    this.zones.rankZones(triedNodes).some((zone) => (node = this.selectFromZone(zone, this.width, now, isEligible)));
     return node;
   }
 
-  removePreferred(node: string): void {
-    this.preferred = this.preferred.filter((other) => other !== node);
+  /** Returns another node than `firstNode`, once for each client, and only before its first answer. */
+  drawSpare(now: number, firstNode: string): string | undefined {
+    if (this.hasOpenedSpare || this.answerCount > 0) {
+      return undefined;
+    }
+    this.hasOpenedSpare = true;
+    return this.drawFromNodes(this.zones.rankZones([firstNode])[0]!.nodes, now, (node) => node !== firstNode);
+  }
+
+  /** Follows an answered call. The owner times the second of two probes of the node, for `zones.recordRoundTrip`. */
+  startZoneProbe({ throttle }: TrafficClass, now: number): string | undefined {
+    const zone = this.answerCount >= 2 && !throttle.isActive(now) && this.zones.startProbe(now);
+    return zone ? this.selectFromZone(zone, 1, now, () => true) : undefined;
+  }
+
+  /** Keeps `node` for later attempts, unless its zone has enough. */
+  recordSpare(node: string): void {
+    const preferred = this.zones.findZone(node)?.preferred;
+    if (preferred && preferred.length < this.width + SPARE_NODE_COUNT && !preferred.includes(node)) {
+      preferred.push(node);
+    }
+  }
+
+  /** Returns whether `node` was preferred. */
+  removePreferred(node: string): boolean {
+    const preferred = this.zones.findZone(node)?.preferred ?? [];
+    const index = preferred.indexOf(node);
+    return index >= 0 && preferred.splice(index, 1).length > 0;
   }
 
   recordLoss(node: string, sentAt: number): void {
+    this.suspicion.recordLoss(node, sentAt, this.nodes.length);
     this.removePreferred(node);
-    const suspect = this.suspects.get(node);
-    if (suspect && sentAt < suspect.nextLossAt) {
-      return;
-    }
-    const lossScore = Math.min((suspect?.lossScore ?? 0) + REPLIES_PER_LOSS, MAX_LOSS_SCORE);
-    const factor = Math.min(Math.floor(this.nodes.length / NODES_PER_SUSPICION_FACTOR) || 1, MAX_SUSPICION_FACTOR);
-    const until = sentAt + factor * 1000 * 2 ** Math.floor(lossScore / REPLIES_PER_LOSS);
-    const nextLossAt = lossScore < CONFIRMED_LOSS_SCORE ? sentAt + MIN_LOSS_INTERVAL_MS : until;
-    this.suspects.set(node, { lossScore, until, nextLossAt });
+    this.zones.recordLoss(node, sentAt);
   }
 
+  /** Keeps `node` as the last spare. If every node refuses, a new one would only add a handshake to the overload. */
   recordRefusal(node: string, sentAt: number): void {
-    const wasPreferred = this.preferred.includes(node);
+    const wasPreferred = this.removePreferred(node);
     this.recordLoss(node, sentAt);
-    if (wasPreferred && this.preferred.length <= SPARE_NODE_COUNT) {
-      this.addPreferred(node);
+    if (wasPreferred && this.zones.findZone(node)!.preferred.length <= SPARE_NODE_COUNT) {
+      this.recordSpare(node);
     }
   }
 
-  recordAnswer(node: string, now: number, replyCount = 1): void {
-    const suspect = this.suspects.get(node);
-    if (suspect && (suspect.lossScore -= replyCount) <= 0) {
-      this.suspects.delete(node);
-    } else if (suspect && suspect.lossScore < CONFIRMED_LOSS_SCORE) {
-      suspect.until = suspect.nextLossAt = 0;
-    }
-    if (!this.isSuspected(node, now)) {
-      this.addPreferred(node);
+  recordAnswer(node: string, now: number): void {
+    this.answerCount++;
+    this.suspicion.recordReply(node);
+    this.zones.recordAnswer(node);
+    if (!this.suspicion.isSuspected(node, now)) {
+      this.recordSpare(node);
     }
   }
 
   /** Counts an answer that arrives after its call has ended. */
-  recordLateAnswer(node: string, hedgeDelay: number, sentAt: number, now: number): void {
-    if (now - sentAt < PROMPT_FACTOR * hedgeDelay) {
-      this.recordAnswer(node, now, REPLIES_PER_LOSS);
+  recordLateAnswer(node: string, trafficClass: TrafficClass, sentAt: number, now: number): void {
+    trafficClass.throttle.lastContactAt = now;
+    const isPrompt = now - sentAt < PROMPT_FACTOR * trafficClass.getHedgeDelay();
+    for (let count = 0; isPrompt && count < REPLIES_PER_LOSS; count++) {
+      this.recordAnswer(node, now);
     }
   }
 
-  private isSuspected(node: string, now: number): boolean {
-    return now < (this.suspects.get(node)?.until ?? 0);
+  private selectFromZone({ nodes, preferred }: Zone, width: number, now: number, isEligible: NodeFilter) {
+    const index = this.drawIndex(width);
+    const kept = index < preferred.length ? findFromIndex(preferred, index, isEligible) : undefined;
+    const node = kept ?? this.drawFromNodes(nodes, now, isEligible);
+    if (node && !kept) {
+      this.recordSpare(node);
+    }
+    return node;
   }
 
-  drawNode(now: number, isEligible: NodeFilter): string | undefined {
+  private drawFromNodes(nodes: readonly string[], now: number, isEligible: NodeFilter): string | undefined {
     for (let drawCount = 0; drawCount < MAX_DRAW_COUNT; drawCount++) {
-      const node = this.nodes[drawIndex(this.nodes.length)]!;
-      if (isEligible(node) && !this.isSuspected(node, now)) {
+      const node = nodes[this.drawIndex(nodes.length)]!;
+      if (isEligible(node) && !this.suspicion.isSuspected(node, now)) {
         return node;
       }
     }
-    return findFromIndex(this.nodes, drawIndex(this.nodes.length), isEligible);
+    return findFromIndex(nodes, this.drawIndex(nodes.length), isEligible);
   }
-
-  private addPreferred(node: string): void {
-    if (
-      this.preferred.length < this.width + SPARE_NODE_COUNT &&
-      !this.preferred.includes(node) &&
-      this.nodes.includes(node)
-    ) {
-      this.preferred.push(node);
-    }
-  }
-}
-
-function drawIndex(length: number): number {
-  return Math.floor(Math.random() * length);
 }
 
 function findFromIndex(nodes: readonly string[], index: number, isEligible: NodeFilter): string | undefined {

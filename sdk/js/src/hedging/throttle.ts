@@ -1,7 +1,3 @@
-/** A reachable node responds within this time, with an error if the key's copies are blocked. */
-export const RESPONSE_TIMEOUT_MS = 1600;
-export const SLOW_ANSWER_LATENCY_MS = 1000;
-const PERMITS_PER_NODE = 3;
 const PERMITS_PER_TIMEOUT = 2;
 /** The next probe is due at most this long after the start of a read. */
 const MAX_PROBE_WAIT_MS = 1600;
@@ -23,20 +19,23 @@ const TIMEOUT_SIGN: OverloadSign = { probeInterval: 3000, throttleDuration: 9000
 export class Throttle {
   /** From this time on, one attempt needs no permit. */
   nextProbeAt = 0;
-  private probeInterval = 0;
+  /** The time of the last response or late timer. Timeouts without any are an outage, which activates nothing. */
+  lastContactAt = 0;
   /** The number of permits that the balance lacks, from 0 to `capacity`. */
   private spentCount = 0;
-  private capacity = PERMITS_PER_NODE;
+  private capacity = 0;
+  private sign = REFUSAL_SIGN;
   private overloadedUntil = 0;
   /** Keeps the throttle active after an unanswered probe. */
   private probingUntil = 0;
-  /** The time of the last timeout that found the balance full. */
+  /** The time of the last timeout that found the balance full, or was of an outage. */
   private firstTimeoutAt = 0;
-  /** Wakes the withheld calls that have no pending attempt, the newest last. */
-  readonly waiters = new Set<() => void>();
+  /** The nodes that have reported an overload of the cluster since the last answer. */
+  private readonly reporters = new Set<string>();
 
-  setNodeCount(now: number, count: number): void {
-    const capacity = PERMITS_PER_NODE * count;
+  constructor(private readonly drawFraction: () => number) {}
+
+  setCapacity(now: number, capacity: number): void {
     if (this.isActive(now)) {
       this.spentCount += capacity - this.capacity;
     }
@@ -52,77 +51,80 @@ export class Throttle {
     return now < Math.max(this.overloadedUntil, this.probingUntil);
   }
 
-  allowsAttempt(now: number, isDuplicate: boolean): boolean {
-    return !this.isActive(now) || this.hasPermit(isDuplicate) || now >= this.nextProbeAt;
+  /** Whether an attempt may start only from `nextProbeAt` on. */
+  needsProbe(now: number, isDuplicate: boolean): boolean {
+    return this.isActive(now) && this.spentCount >= (isDuplicate ? this.capacity / 2 : this.capacity);
   }
 
   recordAttempt(now: number, isDuplicate: boolean): void {
-    if (!this.isActive(now)) {
-      return;
-    }
-    if (this.hasPermit(isDuplicate)) {
-      this.spentCount++;
-    } else {
+    if (this.needsProbe(now, isDuplicate)) {
       this.scheduleProbe(now);
+    } else if (this.isActive(now)) {
+      this.spentCount++;
     }
   }
 
-  recordAnswer(now: number, isPrompt: boolean): void {
-    this.returnPermits(now, this.isActive(now) && isPrompt ? 2 : 1);
+  /** Returns the permits that the answer has earned. */
+  recordAnswer(now: number, isPrompt: boolean): number {
+    const permitCount = this.isActive(now) && isPrompt ? 2 : 1;
+    this.returnPermits(permitCount);
+    this.reporters.clear();
+    return permitCount;
   }
 
   /** Earlier timeouts were probably of blocked keys too, whose errors come late. */
-  recordErrorResponse(now: number): void {
-    if (!this.isActive(now)) {
-      this.spentCount = 0;
-    }
-    this.returnPermits(now, 1);
+  recordError(now: number): void {
+    this.returnPermits(this.isActive(now) ? 1 : this.capacity);
   }
 
-  /** One pause or short outage ends all pending calls, so a call from before `firstTimeoutAt` activates nothing. */
-  recordTimeout(createdAt: number, now: number): void {
-    if (this.spentCount === 0) {
+  /** One pause or outage ends all pending calls, so a call from before `firstTimeoutAt` activates nothing. */
+  recordTimeout(createdAt: number, now: number, isOverdue: boolean): void {
+    if (this.isActive(now) && this.sign === TIMEOUT_SIGN) {
+      this.activateThrottle(now, TIMEOUT_SIGN);
+    }
+    const isOutage = !this.isActive(now) && this.lastContactAt < createdAt;
+    if (this.spentCount === 0 || isOutage) {
       this.firstTimeoutAt = now;
+    }
+    if (isOutage || !isOverdue) {
+      return;
     }
     this.spentCount = Math.min(this.spentCount + PERMITS_PER_TIMEOUT, this.capacity);
     const isLasting = createdAt >= this.firstTimeoutAt;
-    if (this.isActive(now) || (isLasting && this.spentCount >= this.capacity)) {
+    if (this.isActive(now) || (isLasting && this.spentCount === this.capacity)) {
       this.activateThrottle(now, TIMEOUT_SIGN);
     }
   }
 
-  recordClusterOverload(now: number): void {
+  /** Returns whether the client believes the report of an overloaded cluster by `node`. */
+  recordReport(now: number, node: string, minReporterCount: number): boolean {
     const wasActive = this.isActive(now);
+    if (!wasActive && this.reporters.add(node).size < minReporterCount) {
+      return false;
+    }
+    this.reporters.clear();
     this.activateThrottle(now, REFUSAL_SIGN);
     if (!wasActive) {
       this.scheduleProbe(now);
       this.limitProbeWait(now);
     }
+    return true;
   }
 
-  private returnPermits(now: number, count: number): void {
+  private returnPermits(count: number): void {
     this.spentCount = Math.max(this.spentCount - count, 0);
     this.probingUntil = 0;
-    for (const wake of [...this.waiters].slice(this.isActive(now) ? -count : 0)) {
-      this.waiters.delete(wake);
-      wake();
-    }
-  }
-
-  private hasPermit(isDuplicate: boolean): boolean {
-    return this.spentCount < (isDuplicate ? this.capacity / 2 : this.capacity);
   }
 
   private activateThrottle(now: number, sign: OverloadSign): void {
     if (!this.isActive(now)) {
       [this.spentCount, this.nextProbeAt] = [this.capacity, now];
     }
-    this.overloadedUntil = now + sign.throttleDuration;
-    this.probeInterval = sign.probeInterval;
+    [this.overloadedUntil, this.sign] = [now + sign.throttleDuration, sign];
   }
 
   private scheduleProbe(now: number): void {
-    this.nextProbeAt = now + this.probeInterval * (0.5 + Math.random());
+    this.nextProbeAt = now + (0.5 + this.drawFraction()) * this.sign.probeInterval;
     this.probingUntil = this.nextProbeAt + IDLE_DURATION_MS;
   }
 }

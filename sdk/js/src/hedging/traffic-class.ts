@@ -1,9 +1,14 @@
 import { Limiter } from "./limiter.js";
+import { StallDetector } from "./stall.js";
 import { Throttle } from "./throttle.js";
+import { Uplink } from "./uploads.js";
 
 const SMOOTHING_SAMPLE_COUNT = 8;
 const DEVIATION_COUNT = 3;
-export const RETRY_CAPACITY = 11;
+const RETRY_CAPACITY = 11;
+const SHARD_RETRY_DEFICIT = 3;
+const RETRIES_PER_SECOND = 0.25;
+const CALLS_PER_NODE = 3;
 
 export interface Schedule {
   minDelay: number;
@@ -11,8 +16,8 @@ export interface Schedule {
   maxDelay: number;
   /** Element r is the number of attempts up to round r. Each later round adds one. */
   attemptTotals: readonly number[];
-  /** Lets timeouts activate the throttle. That of a write must not delay the call that resolves it. */
-  countsTimeouts: boolean;
+  /** Is false for writes, whose timeouts must not delay the calls that resolve them. */
+  withholdsFirstAttempts: boolean;
 }
 
 export const READ_SCHEDULE: Schedule = {
@@ -20,50 +25,69 @@ export const READ_SCHEDULE: Schedule = {
   initialDelay: 280,
   maxDelay: 400,
   attemptTotals: [1, 2, 3, 4, 8, 16],
-  countsTimeouts: true,
+  withholdsFirstAttempts: true,
 };
 export const WRITE_SCHEDULE: Schedule = {
   minDelay: 250,
   initialDelay: 500,
   maxDelay: 1000,
   attemptTotals: [1, 2, 3, 3, 5, 7],
-  countsTimeouts: false,
+  withholdsFirstAttempts: false,
 };
 
-/** Describes an answered attempt. */
-export interface UploadSample {
-  size: number;
-  duration: number;
-  answeredAt: number;
-}
-
-/** What a client knows about all of its reads, or all of its writes: the latency estimate and the limiters. */
+/** What a client knows about all of its reads, or all of its writes. */
 export class TrafficClass {
-  /** The sum of the bodies of the pending attempts of unfinished calls. */
-  uploadSize = 0;
-  /** The last answered attempt with a large body. */
-  lastUpload: UploadSample | undefined;
-  /** The sum of each call's `duplicateSize`. */
-  duplicateSize = 0;
-  /** The last answered attempt that could count for `duplicateSize`. */
-  lastCountedUpload: UploadSample | undefined;
+  readonly hedges: Limiter;
+  readonly retries: Limiter;
+  /** Pays for the repeats after an error of each shard. */
+  readonly shardRetries = new Map<number, Limiter>();
   nextFreeRetryAt = 0;
   /** The end of each node's Retry-After. */
   readonly busyUntil = new Map<string, number>();
   /** No early hedge starts before this time. */
   backoffUntil = 0;
-  /** The calls that have ended since the last answer, except those with an error response. */
-  unansweredCount = 0;
-  readonly hedges = new Limiter(32, 200, 0.5);
-  readonly retries = new Limiter(RETRY_CAPACITY, RETRY_CAPACITY, 0.25);
-  readonly throttle = new Throttle();
-  /** The nodes that have reported an overload of the cluster since the last answer. */
-  readonly overloadReporters = new Set<string>();
+  readonly stall = new StallDetector();
+  readonly throttle: Throttle;
+  /** Wakes the calls that `stall` or `throttle` withholds, the newest last. */
+  readonly waiters = new Set<() => void>();
+  readonly uplink = new Uplink();
+  /** The call that has hedged a download which would have met its deadline. */
+  comparingCall: object | undefined;
   private mean = 0;
   private deviation = 0;
   private sampleCount = 0;
 
-  constructor(readonly schedule: Schedule) {}
+  constructor(
+    readonly schedule: Schedule,
+    now: number,
+    drawFraction: () => number,
+  ) {
+    this.hedges = new Limiter(32, 200, 0.5, now);
+    this.retries = new Limiter(RETRY_CAPACITY, RETRY_CAPACITY, RETRIES_PER_SECOND, now);
+    this.throttle = new Throttle(drawFraction);
+  }
+
+  /** Scales the limits with the number of nodes that the client uses. */
+  setNodeCount(now: number, count: number): void {
+    this.retries.capacity = RETRY_CAPACITY - 1 + count;
+    this.stall.limit = CALLS_PER_NODE * count;
+    this.throttle.setCapacity(now, CALLS_PER_NODE * count);
+  }
+
+  getShardLimiter(shard: number, now: number): Limiter {
+    const capacity = this.retries.capacity - SHARD_RETRY_DEFICIT;
+    const limiter = this.shardRetries.get(shard) ?? new Limiter(capacity, capacity, RETRIES_PER_SECOND, now);
+    this.shardRetries.set(shard, limiter);
+    return limiter;
+  }
+
+  /** Follows the return of `permitCount` permits. It wakes every waiter unless the throttle is active. */
+  wakeWaiters(now: number, permitCount: number): void {
+    for (const wake of [...this.waiters].reverse().slice(0, this.throttle.isActive(now) ? permitCount : undefined)) {
+      this.waiters.delete(wake);
+      wake();
+    }
+  }
 
   recordLatency(latency: number): void {
     const difference = Math.min(latency, this.schedule.maxDelay) - this.mean;
