@@ -106,9 +106,22 @@ func (c *resultChunk) appendRows(rows []resultRow) []resultRow {
 
 // findRow returns the index of the first row whose ID is not below that of target.
 func (c *resultChunk) findRow(target *resultRow) (index int, isFound bool) {
+	// All rows share the bytes before their first difference, which are most of the time.
+	sharedSize, width := min(bits.TrailingZeros64(c.columns), fingerprintOffset), c.getWidth()
+	if order := bytes.Compare(target[:sharedSize], c.first[:sharedSize]); order != 0 {
+		return max(order, 0) * c.getCount(), false
+	}
 	return sort.Find(c.getCount(), func(index int) int {
-		row := c.getRow(index)
-		return target.compareID(&row)
+		for column, offset := sharedSize, index*width; column < fingerprintOffset; column++ {
+			stored := c.first[column]
+			if c.columns&(1<<column) != 0 {
+				stored, offset = c.data[offset], offset+1
+			}
+			if target[column] != stored {
+				return int(target[column]) - int(stored)
+			}
+		}
+		return 0
 	})
 }
 

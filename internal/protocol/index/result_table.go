@@ -60,6 +60,15 @@ func (t *ResultTable) FindNewestID(rank int, minTime wire.Timestamp) wire.WriteI
 	return t.records.findNewestID(rank, minTime)
 }
 
+// EstimateCountSince returns the number of results from minTime on, less at most those of one chunk.
+func (t *ResultTable) EstimateCountSince(minTime wire.Timestamp) (count int) {
+	t.records.chunks.Ascend(resultChunk{first: newResultRow(wire.WriteRecord{ID: wire.WriteID{}.WithTimestamp(minTime)})}, func(chunk resultChunk) bool {
+		count += chunk.getCount()
+		return true
+	})
+	return count
+}
+
 // ListRecords returns every result, in ascending order.
 func (t *ResultTable) ListRecords() []wire.WriteRecord {
 	records := make([]wire.WriteRecord, 0, t.GetCount())

@@ -3,6 +3,8 @@ package index
 import (
 	"math"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // The defaults that determine the size of a shard's state.
@@ -42,7 +44,10 @@ func GetBusyRecentBudget(pageCount, resultCount, resultLimit float64) float64 {
 	return min(budget*math.Sqrt(max(1, resultCount/baseResultCount)), budget+maxIncreasePerResult*resultLimit, maxBudget)
 }
 
-// GetRecentBudget is GetBusyRecentBudget for s.
-func (s *State) GetRecentBudget() int {
-	return int(GetBusyRecentBudget(float64(s.GetPageCount()), float64(s.GetResultCount()), float64(s.results.GetLimit())))
+// GetRecentBudget is GetBusyRecentBudget for s at the time now. The result count takes a retention period to follow a rise
+// of the write rate, so the last minute's results are extrapolated. Its cost follows their number.
+func (s *State) GetRecentBudget(now wire.Timestamp) int {
+	const rateWindow = time.Minute
+	resultCount := max(s.GetResultCount(), s.results.EstimateCountSince(now.Add(-rateWindow))*int(DefaultResultRetention/rateWindow))
+	return int(GetBusyRecentBudget(float64(s.GetPageCount()), float64(resultCount), float64(s.results.GetLimit())))
 }

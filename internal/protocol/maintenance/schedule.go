@@ -21,6 +21,8 @@ const (
 	failureBackoff = 2 * time.Second
 	// planInterval is the least time between two passes over a shard's state.
 	planInterval = 20 * time.Millisecond
+	// budgetInterval is the time between two estimates of a shard's write rate.
+	budgetInterval = 250 * time.Millisecond
 	// The periodic scan skips pages younger than a quarter of the period, and runs 4/3 as fast to make up.
 	minAgeDivisor = 4
 	// priorityShare is the relocation rate of often-read pages, as a share of the periodic rate. It is
@@ -42,6 +44,8 @@ type schedule struct {
 	relocationCount int
 	flushQueue      []index.Range
 	nextFlushPlanAt time.Duration
+	recentBudget    int
+	nextBudgetAt    time.Duration
 	// nextValueOffloadAt is the maximum duration while a value offload is running.
 	nextValueOffloadAt time.Duration
 	// scanCredit and priorityCredit count the relocations that the rate limits allow now.
@@ -107,8 +111,11 @@ func (m *Maintainer) dropScheduleLater(shard wire.ShardID, s *schedule) {
 	})
 }
 
-func (m *Maintainer) getRecentBudget(state *index.State) int {
-	return cmp.Or(m.config.RecentBudget, state.GetRecentBudget())
+func (m *Maintainer) getRecentBudget(s *schedule, state *index.State) int {
+	if now := m.endpoint.Clock.Now(); now >= s.nextBudgetAt {
+		s.recentBudget, s.nextBudgetAt = state.GetRecentBudget(m.endpoint.GetTimestamp()), now+budgetInterval
+	}
+	return cmp.Or(m.config.RecentBudget, s.recentBudget)
 }
 
 // getIdleRanges returns the ranges that no rewrite is using.
@@ -137,7 +144,7 @@ func (s *schedule) retainUnknownTimes(ranges []index.Range) {
 
 // scheduleFlushes flushes the fullest pages while recent is over its budget.
 func (m *Maintainer) scheduleFlushes(s *schedule, state *index.State) {
-	now, budget := m.endpoint.Clock.Now(), m.getRecentBudget(state)
+	now, budget := m.endpoint.Clock.Now(), m.getRecentBudget(s, state)
 	if len(s.flushQueue) == 0 && s.flushCount < maxFlushJobs && state.GetRecentSize()-state.GetFreshSize() > budget && now >= s.nextFlushPlanAt {
 		s.nextFlushPlanAt = now + planInterval
 		ranges := m.getIdleRanges(s, state, now)
