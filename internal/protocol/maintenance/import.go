@@ -23,6 +23,9 @@ const (
 	importShardParallelism = 4
 	// maxSwapEntries bounds the keys of one swap, and so the size of its log entry.
 	maxSwapEntries = 4096
+	// importValueParallelism lets the values of a request reach each holder together, so that they share a sync. The
+	// size of a request bounds their bytes. See journal/bulk-speed.md.
+	importValueParallelism = 512
 	// maxSwapRejections bounds the consecutive rejections of one shard's swaps.
 	maxSwapRejections = 16
 	// importStepTimeout bounds each put and swap of an import. After a timeout, a retry writes all copies again.
@@ -266,13 +269,18 @@ func (t *shardImport) commitEntries(r *rewrite, entries []importEntry) {
 	// unproposed holds the values that no earlier swap refers to.
 	var unproposed []*wire.Reference
 	watermark := m.directory.GetDescriptor(t.shard).Watermark
-	rpc.RunParallel(len(selected), importParallelism, func(position int, done func(error)) {
+	rpc.RunParallel(len(selected), importValueParallelism, func(position int, done func(error)) {
 		entry := selected[position]
 		if len(entry.Value) <= m.config.InlineValueSize || entry.reference != nil && entry.reference.Epoch >= watermark && !m.objects.HasInactiveHolder(entry.reference) {
 			done(nil)
 			return
 		}
-		m.objects.Put(m.newImportOperation(t.shard), entry.Key, entry.Value, func(reference *wire.Reference, copySequences []wire.CopySequence, err error) {
+		operation := m.newImportOperation(t.shard)
+		if len(selected) > importParallelism && len(entry.Value) <= valueBatchSize {
+			// A batched put allows for the bytes of the others before it hedges.
+			operation.SyncDelay = pstore.MinSyncDelay
+		}
+		m.objects.Put(operation, entry.Key, entry.Value, func(reference *wire.Reference, copySequences []wire.CopySequence, err error) {
 			if entry.reference, entry.copySequences = reference, copySequences; err == nil {
 				unproposed = append(unproposed, reference)
 			}
