@@ -55,7 +55,7 @@ func isRefusedByEveryNode(problem *publicapi.Problem) bool {
 // checkWrite does every check that needs no body. Its result lacks ID and Value.
 func (handler *Handler) checkWrite(request *listener.Request, pathSuffix, query []byte) (api.WriteRequest, wire.Token, *publicapi.Problem) {
 	write := api.WriteRequest{IsDelete: request.Method == http.MethodDelete}
-	token, problem := handler.authorizer.AuthorizeRequest(request, wire.RoleWrite)
+	token, problem := handler.authorizer.AuthorizeWrite(request)
 	if problem != nil {
 		return write, token, problem
 	}
