@@ -18,7 +18,8 @@ const (
 // so a node that is slow itself does not suspect everyone. It needs no timer: queries expire old calls.
 type detector struct {
 	hedging.Suspicion[wire.NodeID]
-	watched []*call
+	watched     []*call
+	silentZones silentZones
 }
 
 func (e *Endpoint) getLossTimeout() time.Duration {
@@ -33,6 +34,7 @@ func (e *Endpoint) getExtraDistance(request *call) time.Duration {
 
 func (e *Endpoint) watchCall(request *call) {
 	e.expireCalls(request.sentAt)
+	e.recordZoneRequest(request)
 	request.isWatched = true
 	e.detector.watched = append(e.detector.watched, request)
 }
@@ -64,11 +66,11 @@ func (e *Endpoint) recordLoss(request *call) {
 	}
 }
 
-// IsSuspected reports whether peer has recently left a request unanswered.
+// IsSuspected reports whether peer, or its whole zone, has recently left requests unanswered.
 func (e *Endpoint) IsSuspected(peer wire.NodeID) bool {
 	now := e.Clock.Now()
 	e.expireCalls(now)
-	return e.detector.IsSuspected(peer, now)
+	return e.detector.IsSuspected(peer, now) || e.isInSilentZone(peer, now)
 }
 
 // OrderCandidates returns a copy of nodes that starts at index first and wraps, with suspected nodes last.
@@ -86,14 +88,17 @@ func (e *Endpoint) orderSuspectsLast(nodes []wire.NodeID, first int, isSuspect f
 	now := e.Clock.Now()
 	e.expireCalls(now)
 	ordered := make([]wire.NodeID, 0, len(nodes))
-	var suspected []wire.NodeID
+	var suspected, inSilentZone []wire.NodeID
 	for offset := range nodes {
 		node := nodes[(first+offset)%len(nodes)]
-		if isSuspect(node, now) {
+		switch {
+		case e.isInSilentZone(node, now):
+			inSilentZone = append(inSilentZone, node)
+		case isSuspect(node, now):
 			suspected = append(suspected, node)
-		} else {
+		default:
 			ordered = append(ordered, node)
 		}
 	}
-	return append(ordered, suspected...)
+	return append(append(ordered, suspected...), inSilentZone...)
 }

@@ -228,6 +228,7 @@ func (e *Endpoint) completeCall(from wire.NodeID, envelope wire.Envelope) {
 	delete(e.calls, request.id)
 	request.isAnswered = true
 	e.detector.RecordReply(from)
+	e.detector.silentZones.recordReply(from)
 	now := e.Clock.Now()
 	switch _, isRefusal := envelope.Body.(*wire.Refusal); {
 	case request.latency == nil || isRefusal:

@@ -19,6 +19,7 @@ func (e *Endpoint) SetRoster(nodes []wire.Node) {
 	}
 	e.Network.SetRoster(nodes)
 	e.setProbedRoster(nodes)
+	e.detector.silentZones = newSilentZones(nodes, e.RoundTrip.getZone(e.Self))
 }
 
 // GetRosterSize returns the number of nodes that SetRoster last received.
