@@ -86,7 +86,8 @@ func newGroup(s *Store, log *raftLog) *group {
 	}
 	g.followers = followServer{membership: m, machine: &g.machine, divergence: &g.divergence, fetchLimiters: make([]repeatLimiter, len(m.nodes))}
 	g.schedule = rotationSchedule{
-		membership: m, machine: &g.machine, recovery: &g.recovery, leader: &g.leader, zoneProber: &g.zoneProber, hasRestarted: make([]bool, len(m.nodes)),
+		membership: m, machine: &g.machine, recovery: &g.recovery, leader: &g.leader, zones: &g.zones, zoneProber: &g.zoneProber,
+		hasRestarted: make([]bool, len(m.nodes)),
 	}
 	g.rotation = rotation{
 		membership: m, log: log, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, leader: &g.leader, zones: &g.zones,

@@ -48,8 +48,9 @@ func newMemberDraw(endpoint *rpc.Endpoint, shards *directory.Directory, minSize 
 	placement.InterleaveZones(nodes, selection.Turns, roster.GetZone)
 	roster.Zones.PrioritizeOtherZones(nodes, roster.GroupSize*3/2, roster.GetZone, shards.Catalog.IsStopReserved)
 	d := &memberDraw{directory: shards, roster: roster, selection: selection, probe: probe, minSize: minSize, done: done, nodes: nodes}
+	// The race allows for each distance once. Most probes are first contacts, which need a handshake too.
 	d.race = rpc.Race{
-		Class: wire.ClassMaintenance, Delay: 4 * endpoint.RoundTrip.GetTimeout(), Deadline: endpoint.Clock.Now() + statetransfer.PrecopyTimeout,
+		Class: wire.ClassMaintenance, Delay: 4*endpoint.RoundTrip.Excess.GetTimeout() + endpoint.RoundTrip.GetTypicalDistance(), Deadline: endpoint.Clock.Now() + statetransfer.PrecopyTimeout,
 		RunRound: d.runRound, OnTimeout: func() { done(nil) },
 	}
 	return &d.race

@@ -21,6 +21,7 @@ type rotationSchedule struct {
 	machine    *stateMachine
 	recovery   *recovery
 	leader     *leader
+	zones      *zoneLayout
 	zoneProber *zoneProber
 
 	// epochShare is this group's lifetime as a share of the epoch duration. It staggers rotations.
@@ -51,6 +52,9 @@ func (s *rotationSchedule) isDue() bool {
 		return true
 	// The successor installs only the state that the seal names, which ends the divergence.
 	case s.machine.state.Metadata.DivergedEpoch == s.address.Epoch:
+		return true
+	// No restarted member can recover without the zone, so every crash until the rotation costs a vote.
+	case s.zones.hasLostZone():
 		return true
 	case s.getAge() < minAgeWhenMissing:
 	case (restartedCount+missingCount)*unhealthyDivisor >= len(s.nodes), s.zoneProber.canEndIsolation(), s.needsLaterVoters():

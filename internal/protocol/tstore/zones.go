@@ -6,6 +6,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 )
 
+// A zone with over one member in lostZoneDivisor has too many nodes for an attacker to block.
+const lostZoneDivisor = 4
+
 // zoneLayout knows the zones of a group's members. A zone is critical if its loss leaves the group without a majority,
 // and isolated if, in addition, no member outside it answers the leader.
 type zoneLayout struct {
@@ -64,6 +67,28 @@ func (z *zoneLayout) findExclusiveZone(predicate func(member int) bool) (zone st
 		}
 	}
 	return "", false
+}
+
+// hasLostZone reports that all members of a zone with over 1/lostZoneDivisor of them are missing. This member must lead.
+func (z *zoneLayout) hasLostZone() bool {
+	z.updateFromRoster()
+	for member, zone := range z.memberZones {
+		if !z.leader.isMissing(member) {
+			continue
+		}
+		zoneSize, missingCount := 0, 0
+		for other, otherZone := range z.memberZones {
+			if otherZone == zone {
+				if zoneSize++; z.leader.isMissing(other) {
+					missingCount++
+				}
+			}
+		}
+		if missingCount == zoneSize && zoneSize*lostZoneDivisor > len(z.nodes) {
+			return true
+		}
+	}
+	return false
 }
 
 // findIsolatedZone returns a critical zone outside which no member answers this leader.
