@@ -21,6 +21,9 @@ type read struct {
 	restartCount int
 	arrivedAt    time.Duration
 	done         func(api.ReadResult, error)
+	// slot and limitEntry belong to the running lookup.
+	slot       slot
+	limitEntry readLimitEntry
 }
 
 // Read implements api.Operations.
@@ -46,9 +49,8 @@ func (r *read) finish(result api.ReadResult, err error) {
 func (r *read) lookUpKey(isAdmitted bool) {
 	c := r.coordinator
 	r.operation.Trace.ChargeRemainder(wire.WaitQueue)
-	var acquired slot
 	if isAdmitted {
-		if acquired, isAdmitted = c.reads.tryAcquireSlot(r.operation.Shard); !isAdmitted {
+		if r.slot, isAdmitted = c.reads.tryAcquireSlot(r.operation.Shard); !isAdmitted {
 			c.overload.recordRefusals(1)
 		}
 	}
@@ -56,36 +58,41 @@ func (r *read) lookUpKey(isAdmitted bool) {
 		r.finish(api.ReadResult{}, api.ErrOverloaded)
 		return
 	}
-	c.peers.lastReadShard = r.operation.Shard
-	recordEnd := c.countRead(r.request.Key)
-	lookup := wire.ReadRequest{Key: r.request.Key, OmitValue: r.request.OmitValue, KnownVersion: r.request.KnownVersion}
-	c.readServer.SendClientRead(r.operation, lookup, func(reply *wire.ReadReply) {
-		acquired.releaseSlot(reply != nil)
-		recordEnd(reply != nil)
-		if reply == nil {
-			r.finish(api.ReadResult{}, api.ErrUnavailable)
-			return
+	c.peers.lastReadShard, r.limitEntry = r.operation.Shard, c.countRead(r.request.Key)
+	c.readServer.SendClientRead(r.operation, r.getLookup(), r.finishLookup)
+}
+
+func (r *read) getLookup() wire.ReadRequest {
+	return wire.ReadRequest{Key: r.request.Key, OmitValue: r.request.OmitValue, KnownVersion: r.request.KnownVersion}
+}
+
+func (r *read) finishLookup(reply *wire.ReadReply) {
+	c, lookup := r.coordinator, r.getLookup()
+	r.slot.releaseSlot(reply != nil)
+	c.readLimit.finishRead(r.limitEntry, r.request.Key, c.endpoint.Clock.Now(), reply != nil)
+	if reply == nil {
+		r.finish(api.ReadResult{}, api.ErrUnavailable)
+		return
+	}
+	c.overload.recordAnswer(c.endpoint.Clock.Now() - r.slot.admittedAt)
+	result := api.ReadResult{Version: reply.Version, Size: int(reply.Size)}
+	switch {
+	case !readserver.NeedsValue(&lookup, reply.Version):
+	case reply.Reference == nil:
+		result.Value = reply.Value
+	case r.request.DeferLargeValue:
+		result.FetchValue = func(age time.Duration, done func(api.ReadResult, error)) {
+			later := *r
+			later.operation.Deadline, later.done = c.getDeadline(ReadTimeout-age), done
+			later.fetchValue(reply)
 		}
-		c.overload.recordAnswer(c.endpoint.Clock.Now() - acquired.admittedAt)
-		result := api.ReadResult{Version: reply.Version, Size: int(reply.Size)}
-		switch {
-		case !readserver.NeedsValue(&lookup, reply.Version):
-		case reply.Reference == nil:
-			result.Value = reply.Value
-		case r.request.DeferLargeValue:
-			result.FetchValue = func(age time.Duration, done func(api.ReadResult, error)) {
-				later := *r
-				later.operation.Deadline, later.done = c.getDeadline(ReadTimeout-age), done
-				later.fetchValue(reply)
-			}
-			r.done(result, nil)
-			return
-		default:
-			r.fetchValue(reply)
-			return
-		}
-		r.finish(result, nil)
-	})
+		r.done(result, nil)
+		return
+	default:
+		r.fetchValue(reply)
+		return
+	}
+	r.finish(result, nil)
 }
 
 func (r *read) fetchValue(reply *wire.ReadReply) {

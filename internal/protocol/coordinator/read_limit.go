@@ -60,7 +60,9 @@ func (l *readLimit) recordStart(now time.Duration) { l.startTimes = append(l.sta
 
 func (l *readLimit) recordEnd(startedAt, now time.Duration, isAnswered bool) {
 	if index, isCounted := slices.BinarySearch(l.startTimes, startedAt); isCounted {
-		l.startTimes = slices.Delete(l.startTimes, index, index+1)
+		// Reads mostly end in order, so this moves the older ones.
+		copy(l.startTimes[1:index+1], l.startTimes[:index])
+		l.startTimes = l.startTimes[1:]
 	}
 	l.recordAnswer(now, isAnswered)
 }
@@ -97,24 +99,37 @@ func (l *readLimit) countFreeSlots(now, baseRoundTrip time.Duration) int {
 	return limit - len(l.startTimes)
 }
 
-// countRead returns the function to call at the end of the read. Concurrent reads of one key count once, so that a key
-// whose copies are blocked takes one slot. In an overloaded cluster all count, because one hot key may be the cause.
-func (c *Coordinator) countRead(key string) (recordEnd func(isAnswered bool)) {
+// readLimitEntry is the start time of a read that counts against the limit, or zero.
+type readLimitEntry time.Duration
+
+// countRead returns the argument of finishRead. Concurrent reads of one key count once, so that a key whose copies are
+// blocked takes one slot. In an overloaded cluster all count, because one hot key may be the cause.
+func (c *Coordinator) countRead(key string) readLimitEntry {
 	l, startedAt := c.readLimit, c.endpoint.Clock.Now()
-	if l.pendingKeys[key] && startedAt >= c.overload.confirmedUntil {
-		return func(isAnswered bool) { l.recordAnswer(c.endpoint.Clock.Now(), isAnswered) }
+	if !c.hasReadLimit() || l.pendingKeys[key] && startedAt >= c.overload.confirmedUntil {
+		return 0
 	}
 	l.pendingKeys[key] = true
 	l.recordStart(startedAt)
-	return func(isAnswered bool) {
-		delete(l.pendingKeys, key)
-		l.recordEnd(startedAt, c.endpoint.Clock.Now(), isAnswered)
+	return readLimitEntry(startedAt)
+}
+
+func (l *readLimit) finishRead(entry readLimitEntry, key string, now time.Duration, isAnswered bool) {
+	if entry == 0 {
+		l.recordAnswer(now, isAnswered)
+		return
 	}
+	delete(l.pendingKeys, key)
+	l.recordEnd(time.Duration(entry), now, isAnswered)
+}
+
+func (c *Coordinator) hasReadLimit() bool {
+	return len(c.directory.Catalog.Roster.Order) >= minSheddingNodeCount
 }
 
 // CountFreeReadSlots implements api.Operations.
 func (c *Coordinator) CountFreeReadSlots() int {
-	if len(c.directory.Catalog.Roster.Order) < minSheddingNodeCount {
+	if !c.hasReadLimit() {
 		return math.MaxInt
 	}
 	return c.readLimit.countFreeSlots(c.endpoint.Clock.Now(), c.endpoint.RoundTrip.GetBase())

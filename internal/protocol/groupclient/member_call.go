@@ -27,6 +27,8 @@ type MemberCall struct {
 	SlotWidth uint8
 	// Trace, unless nil, is charged for the call.
 	Trace *rpc.Trace
+	// LocalRound, unless nil, is the late first attempt from TryStartLocalRead.
+	LocalRound *rpc.LocalRound
 	// BuildRequest returns the request for one attempt, or nil to give up.
 	BuildRequest func(group wire.GroupAddress) wire.Value
 	// Done receives the first reply that is not a refusal, a wire.RefusalHotShard, or nil.
@@ -48,15 +50,17 @@ func (c *Client) CallMember(request MemberCall) {
 	call := &memberCall{MemberCall: request, client: c}
 	call.race = rpc.Race{
 		Class: request.Class, Delay: SlowCallDelay, Deadline: request.Deadline,
-		RunRound: call.runRound, OnTimeout: call.fail, Trace: request.Trace,
+		RunRound: call.runRound, OnTimeout: call.fail, Trace: request.Trace, LocalRound: request.LocalRound,
+	}
+	if request.LocalRound != nil {
+		call.group, call.tried = c.directory.GetDescriptor(request.Shard).Group, []wire.NodeID{c.endpoint.Self}
 	}
 	if request.Class == wire.ClassRead {
-		if c.IsShardDown(request.Shard) {
+		if request.LocalRound == nil && c.IsShardDown(request.Shard) {
 			request.Done(nil)
 			return
 		}
-		call.race.Latency, call.race.Breaker = cmp.Or(request.Latency, &c.readLatency), &c.breakers[request.Shard].reads
-		call.race.Latency.Maximum = maxReadHedgeDelay + readRoundTripCount*c.endpoint.RoundTrip.GetBase()
+		call.race.Latency, call.race.Breaker = c.limitReadLatency(cmp.Or(request.Latency, &c.readLatency)), &c.breakers[request.Shard].reads
 	}
 	c.endpoint.StartRace(&call.race)
 }
@@ -100,8 +104,8 @@ func (call *memberCall) selectMember(group wire.GroupAddress) wire.NodeID {
 		call.group, call.tried = group, call.tried[:0]
 	}
 	var candidates []wire.NodeID
-	if local := slices.Index(members, c.endpoint.Self); local >= 0 && len(members) <= MaxLocalGroupSize {
-		candidates = c.endpoint.OrderCandidates(members, local)
+	if c.IsLocalMember(call.Shard) {
+		candidates = c.endpoint.OrderCandidates(members, slices.Index(members, c.endpoint.Self))
 	} else {
 		first := 0
 		if call.SlotWidth > 1 {

@@ -20,7 +20,9 @@ type Rate struct {
 // Add counts weight events at time now, and returns the events per second.
 func (r *Rate) Add(now time.Duration, weight float64) float64 {
 	window := cmp.Or(r.Window, rateWindow)
-	r.count = r.count*math.Exp(-float64(now-r.updatedAt)/float64(window)) + weight
-	r.updatedAt = now
+	if now != r.updatedAt {
+		r.count *= math.Exp(-float64(now-r.updatedAt) / float64(window))
+	}
+	r.count, r.updatedAt = r.count+weight, now
 	return r.count / window.Seconds()
 }

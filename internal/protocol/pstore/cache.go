@@ -13,6 +13,8 @@ const (
 	cacheEntryOverhead = 200
 	// probationDivisor gives the part of the capacity that protected entries cannot use.
 	probationDivisor = 8
+	// recentDivisor gives the newest part of the protected segment, in which a hit moves nothing. A move writes to three entries.
+	recentDivisor = 4
 )
 
 // cache keeps verified objects, up to a total size. Objects are immutable, so it needs no invalidation.
@@ -22,15 +24,22 @@ const (
 type cache struct {
 	probation, protected cacheSegment
 	capacity             int64
+	refreshCount         int
 }
 
-// cacheEntry holds an object, the result of a lookup, or for a page that is not cached the number of lookups in it.
+// cacheEntry holds an object, the result of a lookup, a value of AddDerived, or for a page that is not cached the number
+// of lookups in it.
 type cacheEntry struct {
-	data        []byte
-	lookupCount int
+	data                     []byte
+	derived                  any
+	derivedSize, lookupCount int32
+	// refreshedAt is cache.refreshCount when the entry last became the newest of the protected segment.
+	refreshedAt int
 }
 
-func (e *cacheEntry) getSize() int64 { return int64(cacheEntryOverhead + cap(e.data)) }
+func (e *cacheEntry) getSize() int64 {
+	return int64(cacheEntryOverhead + cap(e.data) + int(e.derivedSize))
+}
 
 type cacheSegment struct {
 	*simplelru.LRU[wire.Seed, *cacheEntry]
@@ -54,17 +63,45 @@ func (s *cacheSegment) addEntry(seed wire.Seed, entry *cacheEntry) {
 
 // getObject returns the cached object, or nil.
 func (c *cache) getObject(seed wire.Seed) []byte {
-	if entry, isProtected := c.protected.Get(seed); isProtected {
+	if entry := c.getEntry(seed); entry != nil {
 		return entry.data
 	}
-	entry, isCached := c.probation.Peek(seed)
-	if !isCached || entry.data == nil {
-		return nil
+	return nil
+}
+
+// getEntry counts a hit, or returns nil.
+func (c *cache) getEntry(seed wire.Seed) *cacheEntry {
+	entry, isProtected := c.protected.Peek(seed)
+	switch {
+	case isProtected && c.refreshCount-entry.refreshedAt < c.protected.Len()/recentDivisor:
+		return entry
+	case isProtected:
+		c.protected.Get(seed)
+	default:
+		if entry, _ = c.probation.Peek(seed); entry == nil || entry.data == nil && entry.derived == nil {
+			return nil
+		}
+		c.probation.Remove(seed)
+		c.protected.addEntry(seed, entry)
+		c.enforceCapacity()
 	}
-	c.probation.Remove(seed)
-	c.protected.addEntry(seed, entry)
-	c.enforceCapacity()
-	return entry.data
+	c.refreshCount++
+	entry.refreshedAt = c.refreshCount
+	return entry
+}
+
+// GetDerived returns the value that AddDerived has cached under seed, or nil.
+func (s *Store) GetDerived(seed wire.Seed) any {
+	if entry := s.cache.getEntry(seed); entry != nil {
+		return entry.derived
+	}
+	return nil
+}
+
+// AddDerived caches a value of size bytes that the caller has computed from objects, and replaces the previous one.
+func (s *Store) AddDerived(seed wire.Seed, value any, size int) {
+	s.cache.protected.Remove(seed)
+	s.cache.addEntry(seed, &cacheEntry{derived: value, derivedSize: int32(size)})
 }
 
 func (c *cache) addEntry(seed wire.Seed, entry *cacheEntry) {
@@ -101,5 +138,5 @@ func (c *cache) countLookup(seed wire.Seed) int {
 		c.addEntry(seed, entry)
 	}
 	entry.lookupCount++
-	return entry.lookupCount
+	return int(entry.lookupCount)
 }

@@ -20,3 +20,18 @@ func TestCacheKeepsAnObjectWithAHitThroughAScan(t *testing.T) {
 		t.Fatal("objects without a hit evicted one with a hit")
 	}
 }
+
+func TestDerivedValuesCountAgainstTheCapacityAndAreNoObjects(t *testing.T) {
+	s := &Store{cache: newCache(16 << 10)}
+	for index := range byte(200) {
+		for _, value := range []string{"old", "new"} {
+			s.AddDerived(wire.Seed{index}, value, 1000)
+			if cached := s.GetDerived(wire.Seed{index}); cached != value || s.cache.getObject(wire.Seed{index}) != nil {
+				t.Fatalf("GetDerived returned %v, expected %q and no object", cached, value)
+			}
+		}
+	}
+	if count := s.cache.probation.Len() + s.cache.protected.Len(); count > 16 {
+		t.Errorf("the cache has %d values of 1,000 bytes, expected at most 16", count)
+	}
+}

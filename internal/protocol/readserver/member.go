@@ -47,12 +47,8 @@ func (s *Server) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 		return
 	}
 	caller.Trace = s.endpoint.NewTrace(s.endpoint.Clock.Now())
-	fetch := &prefetch{key: request.Key, resolveKey: func(state *index.State, done func(*wire.ReadReply)) {
-		location := state.LocateKey(request.Key)
-		if location.Page != nil {
-			s.OnPagedRead(shard, location.Page)
-		}
-		s.resolveLocation(pstore.Operation{Shard: shard, Class: caller.Class, Deadline: caller.GetDeadline(resolveTimeout), Trace: caller.Trace}, location, request, done)
+	fetch := &prefetch{key: request.Key, resolveLocation: func(location index.Location, done func(*wire.ReadReply)) {
+		s.resolveAsMember(pstore.Operation{Shard: shard, Class: caller.Class, Deadline: caller.GetDeadline(resolveTimeout), Trace: caller.Trace}, location, request, done)
 	}}
 	s.passBarrier(caller, request.Group, tstore.Reader{Key: hash, Prefetch: fetch.start}, func(state *index.State, stopNotice func()) {
 		fetch.finish(state, func(reply *wire.ReadReply) {
@@ -119,20 +115,33 @@ func (s *Server) passBarrier(caller rpc.Caller, group wire.GroupAddress, reader 
 	})
 	reader.From, reader.Done = caller.Node, func(state *index.State, refusal *wire.Refusal) {
 		caller.Trace.ChargeRemainder(wire.WaitBarrier)
-		switch {
-		case refusal != nil:
+		if refusal = s.checkReadable(state, refusal); refusal != nil {
 			notice.Stop()
 			caller.Reply(refusal)
-		// A member must not report a key as absent that a restore has yet to import.
-		case state.IsRestoring() || s.store.IsClosedByDivergence(state):
-			notice.Stop()
-			caller.Refuse(wire.RefusalUnavailable)
-		default:
+		} else {
 			hasPassed = true
 			answer(state, notice.Stop)
 		}
 	}
 	s.store.PassBarrier(group, reader)
+}
+
+// checkReadable takes the result of a barrier, and returns nil if state may answer reads.
+func (s *Server) checkReadable(state *index.State, refusal *wire.Refusal) *wire.Refusal {
+	// A member must not report a key as absent that a restore has yet to import.
+	if refusal == nil && (state.IsRestoring() || s.store.IsClosedByDivergence(state)) {
+		return &wire.Refusal{Reason: wire.RefusalUnavailable}
+	}
+	return refusal
+}
+
+// resolveAsMember is resolveLocation for a location in this member's own state.
+func (s *Server) resolveAsMember(operation pstore.Operation, location index.Location, request *wire.ReadRequest, done func(*wire.ReadReply)) {
+	if location.Page != nil {
+		s.OnPagedRead(operation.Shard, location.Page)
+	}
+	operation.Deadline = min(operation.Deadline, s.getDeadline(resolveTimeout))
+	s.resolveLocation(operation, location, request, done)
 }
 
 // resolveLocation answers request from location, whose page and value are immutable. done receives nil if one of

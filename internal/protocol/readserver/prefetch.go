@@ -12,10 +12,10 @@ type answerSource struct {
 	seed    wire.Seed
 }
 
-func findAnswerSource(state *index.State, key string) answerSource {
-	switch record := state.FindRecent(key); {
+func getAnswerSource(location index.Location) answerSource {
+	switch record := location.Record; {
 	case record == nil:
-		return answerSource{seed: state.FindPage(key).Object.Seed}
+		return answerSource{seed: location.Page.Object.Seed}
 	case record.Value != nil:
 		return answerSource{version: record.Version, seed: record.Value.Seed}
 	default:
@@ -26,8 +26,8 @@ func findAnswerSource(state *index.State, key string) answerSource {
 // prefetch resolves a key during its barrier, from a state that may be stale. Its reply counts only if the state
 // after the barrier has the same answerSource.
 type prefetch struct {
-	key        string
-	resolveKey func(*index.State, func(*wire.ReadReply))
+	key             string
+	resolveLocation func(index.Location, func(*wire.ReadReply))
 
 	// source is zero unless the prefetch is running or has succeeded.
 	source answerSource
@@ -36,10 +36,11 @@ type prefetch struct {
 }
 
 func (p *prefetch) start(state *index.State) {
-	if p.source = findAnswerSource(state, p.key); p.source == (answerSource{}) {
+	location := state.LocateKey(p.key)
+	if p.source = getAnswerSource(location); p.source == (answerSource{}) {
 		return
 	}
-	p.resolveKey(state, func(reply *wire.ReadReply) {
+	p.resolveLocation(location, func(reply *wire.ReadReply) {
 		if p.reply = reply; reply == nil {
 			p.source = answerSource{}
 		}
@@ -51,9 +52,9 @@ func (p *prefetch) start(state *index.State) {
 
 // finish passes the answer of state, which has passed the barrier, to done.
 func (p *prefetch) finish(state *index.State, done func(*wire.ReadReply)) {
-	switch {
-	case p.source == (answerSource{}) || p.source != findAnswerSource(state, p.key):
-		p.resolveKey(state, done)
+	switch location := state.LocateKey(p.key); {
+	case p.source == (answerSource{}) || p.source != getAnswerSource(location):
+		p.resolveLocation(location, done)
 	case p.reply != nil:
 		done(p.reply)
 	default:

@@ -39,6 +39,8 @@ type Race struct {
 	Breaker *Breaker
 	// Trace, unless nil, receives the attempts, the replies, and the time by which this node was late for a timer.
 	Trace *Trace
+	// LocalRound, unless nil, was round 0, and is late.
+	LocalRound *LocalRound
 	// RunRound sends the requests of a round. The first round is 0.
 	RunRound func(round int)
 	// OnTimeout, unless nil, runs at the deadline, after the race has finished.
@@ -63,10 +65,17 @@ func (e *Endpoint) StartRace(race *Race) {
 	if race.Latency != nil {
 		race.Delay = race.Latency.GetTimeout()
 	}
+	if race.LocalRound != nil {
+		race.LocalRound.continueAs(race)
+	}
 	if race.Breaker != nil {
 		race.Breaker.recordStart(race)
 	}
-	race.startRound()
+	if race.LocalRound != nil {
+		race.startHedge()
+	} else {
+		race.startRound()
+	}
 }
 
 func (r *Race) startRound() {
