@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -39,20 +38,15 @@ type processGroup struct {
 // startProcesses returns the processes that it has started, also after an error.
 func startProcesses(layout *Layout, executable string) (*processGroup, error) {
 	group := &processGroup{exits: make(chan *nodeProcess, len(layout.Nodes))}
-	environment := os.Environ()
-	// A second processor only adds idle threads when the nodes outnumber the cores that they would use.
-	if os.Getenv("GOMAXPROCS") == "" && len(layout.Nodes)*node.MaxProcessorCount > runtime.GOMAXPROCS(0) {
-		environment = append(environment, "GOMAXPROCS=1")
-	}
 	for _, nodeLayout := range layout.Nodes {
-		if err := group.startProcess(nodeLayout, executable, environment); err != nil {
+		if err := group.startProcess(nodeLayout, executable); err != nil {
 			return group, fmt.Errorf("start node %d: %w", nodeLayout.ID, err)
 		}
 	}
 	return group, nil
 }
 
-func (g *processGroup) startProcess(layout NodeLayout, executable string, environment []string) (err error) {
+func (g *processGroup) startProcess(layout NodeLayout, executable string) (err error) {
 	process := &nodeProcess{
 		layout:  layout,
 		command: exec.Command(executable, "serve", "--config", layout.ConfigFile),
@@ -63,7 +57,6 @@ func (g *processGroup) startProcess(layout NodeLayout, executable string, enviro
 		return err
 	}
 	defer func() { err = errors.Join(err, logFile.Close()) }()
-	process.command.Env = environment
 	process.command.Stdout, process.command.Stderr = logFile, logFile
 	// In its own process group a node gets only the one signal from stopAll, and not the terminal's as well.
 	process.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

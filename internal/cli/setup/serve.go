@@ -53,7 +53,6 @@ func runServe(command *cobra.Command, configPath string) error {
 	if configuration.IsLogJSON {
 		command.SetErr(exitLogWriter{logger, queue})
 	}
-	node.LimitProcessors(configuration)
 	return runWithStopTimeout(ctx, configuration.ShutdownDelay+node.DrainTimeout+closeTimeout, func() error {
 		running, err := node.Start(configuration, logger)
 		if err != nil {

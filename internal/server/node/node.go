@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,7 +57,7 @@ var _ api.Backend = (*Node)(nil)
 
 // Start opens the data directory and the listeners. The caller must then call Wait. An error that a restart
 // cannot fix has an ExitCode method that returns storage.ExitCodePermanent. Start also sets the
-// memory limit and the timer slack for the whole process.
+// processor count, the memory limit and the timer slack for the whole process.
 func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
 	return StartOnFileSystem(configuration, logger, vfs.Default)
 }
@@ -75,6 +76,7 @@ func StartOnFileSystem(configuration config.Node, logger *slog.Logger, fileSyste
 	if err != nil {
 		return nil, &ConfigurationError{Cause: err}
 	}
+	limitProcessors(configuration, loaded.self, loaded.addresses.ApplyToRoster(config.GetLatestRoster(loaded.genesis)))
 	limitRuntimeMemory(divided.memoryLimit)
 	raiseTimerSlack()
 	n := &Node{logger: logger.With("node", loaded.self.ID), resources: divided, shutdownDelay: configuration.ShutdownDelay}
@@ -90,7 +92,7 @@ func StartOnFileSystem(configuration config.Node, logger *slog.Logger, fileSyste
 	}
 	n.logger.Info("node started", "peer_address", loaded.self.Address, "public_listen", configuration.PublicListen,
 		"admin_listen", configuration.AdminListen, "data_directory", configuration.DataDirectory,
-		"memory_limit_mib", divided.memoryLimit>>20, "max_connections", divided.maxConnections)
+		"memory_limit_mib", divided.memoryLimit>>20, "max_connections", divided.maxConnections, "processor_count", runtime.GOMAXPROCS(0))
 	return n, nil
 }
 
