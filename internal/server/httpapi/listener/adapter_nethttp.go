@@ -27,6 +27,9 @@ type netHTTPAdapter struct {
 	streams *admission.Pool[ClientAddress, *Connection]
 }
 
+// maxCoalescedBodySize is well below the window of any ordinary client, so such a body does not wait for one.
+const maxCoalescedBodySize = 8 << 10
+
 type connectionContextKey struct{}
 
 func newNetHTTPAdapter(handler Handler, address net.Addr, streamCount int, logger *slog.Logger) *netHTTPAdapter {
@@ -136,6 +139,11 @@ func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest
 		headers.Set("Connection", "close")
 	}
 	writer.WriteHeader(response.Status)
+	// net/http writes the HEADERS frame, the DATA frame and the end of the stream one by one. The last write follows the return.
+	if isSmall := len(response.Body) > 0 && len(response.Body) <= maxCoalescedBodySize; isSmall && httpRequest.ProtoMajor == 2 && httpRequest.Method != http.MethodHead {
+		connection.unfinishedResponseCount.Add(1)
+		defer connection.unfinishedResponseCount.Add(-1)
+	}
 	// An error means that the client went away.
 	sender := streamSender{writer, connection}
 	_, _ = sender.Write(response.Body)

@@ -46,6 +46,8 @@ type Connection struct {
 
 	// sendCount counts the writes in progress, to the socket or to an HTTP/2 stream.
 	requestCount, sendCount atomic.Int32
+	// unfinishedResponseCount counts the HTTP/2 responses whose handlers are about to return, after which net/http writes again.
+	unfinishedResponseCount atomic.Int32
 	// idleSince is the time of the accept or of the last response. sendProgressAt is when sendCount left zero, or
 	// when sendProgressSize was last completed. Both are relative to the table's creation.
 	idleSince, sendProgressAt atomic.Int64
@@ -145,7 +147,7 @@ func (connection *Connection) Write(buffer []byte) (totalCount int, _ error) {
 	connection.startSend()
 	defer connection.finishSend()
 	for chunk := range slices.Chunk(buffer, sendProgressSize) {
-		count, err := connection.Conn.Write(chunk)
+		count, err := connection.writeChunk(chunk)
 		if totalCount += count; err != nil {
 			return totalCount, err
 		}
@@ -154,6 +156,15 @@ func (connection *Connection) Write(buffer []byte) (totalCount int, _ error) {
 		}
 	}
 	return totalCount, nil
+}
+
+// writeChunk lets the frames of the only response in progress share a packet. If its client withholds the window,
+// the kernel sends them after about 200 ms.
+func (connection *Connection) writeChunk(chunk []byte) (int, error) {
+	if connection.unfinishedResponseCount.Load() == 1 && connection.requestCount.Load() == 1 {
+		return writeWithMoreToFollow(connection.Conn, chunk)
+	}
+	return connection.Conn.Write(chunk)
 }
 
 // addAndCheckBoundary adds count to total, and reports whether that passed a multiple of interval.

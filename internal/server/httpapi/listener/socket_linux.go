@@ -31,8 +31,9 @@ type rawSocket struct {
 
 // rawTransfer is the reusable state of one direction, because a closure for each call would allocate.
 type rawTransfer struct {
-	mutex      sync.Mutex
-	systemCall uintptr
+	mutex sync.Mutex
+	// systemCall is recvfrom or sendto, which skip the checks that read and write make for files.
+	systemCall, flags uintptr
 	// await is Read or Write of syscall.RawConn, which applies the deadline. attempt is its argument.
 	await   func(func(descriptor uintptr) bool) error
 	attempt func(descriptor uintptr) bool
@@ -54,8 +55,8 @@ func wrapSocket(socket net.Conn) net.Conn {
 		return socket
 	}
 	wrapped := &rawSocket{TCPConn: stream, raw: raw}
-	wrapped.reader = rawTransfer{systemCall: unix.SYS_READ, await: raw.Read, attempt: wrapped.reader.runSystemCall}
-	wrapped.writer = rawTransfer{systemCall: unix.SYS_WRITE, await: raw.Write, attempt: wrapped.writer.runSystemCall}
+	wrapped.reader = rawTransfer{systemCall: unix.SYS_RECVFROM, await: raw.Read, attempt: wrapped.reader.runSystemCall}
+	wrapped.writer = rawTransfer{systemCall: unix.SYS_SENDTO, await: raw.Write, attempt: wrapped.writer.runSystemCall}
 	wrapped.reader.attemptOnce = func(descriptor uintptr) { wrapped.reader.runSystemCall(descriptor) }
 	wrapped.writer.attemptOnce = func(descriptor uintptr) { wrapped.writer.runSystemCall(descriptor) }
 	return wrapped
@@ -63,7 +64,7 @@ func wrapSocket(socket net.Conn) net.Conn {
 
 func (transfer *rawTransfer) runSystemCall(descriptor uintptr) (isDone bool) {
 	for {
-		count, _, errno := unix.RawSyscall(transfer.systemCall, descriptor, uintptr(unsafe.Pointer(&transfer.buffer[0])), uintptr(len(transfer.buffer)))
+		count, _, errno := unix.RawSyscall6(transfer.systemCall, descriptor, uintptr(unsafe.Pointer(&transfer.buffer[0])), uintptr(len(transfer.buffer)), transfer.flags, 0, 0)
 		if errno != unix.EINTR {
 			transfer.count, transfer.errno = int(count), errno
 			return errno != unix.EAGAIN
@@ -111,9 +112,20 @@ func (socket *rawSocket) Read(buffer []byte) (int, error) {
 }
 
 // Write implements net.Conn.
-func (socket *rawSocket) Write(buffer []byte) (totalCount int, _ error) {
+func (socket *rawSocket) Write(buffer []byte) (int, error) { return socket.writeWithFlags(buffer, 0) }
+
+// writeWithMoreToFollow is Write, but the kernel may hold buffer back until the next Write.
+func writeWithMoreToFollow(socket net.Conn, buffer []byte) (int, error) {
+	if wrapped, isWrapped := socket.(*rawSocket); isWrapped {
+		return wrapped.writeWithFlags(buffer, unix.MSG_MORE)
+	}
+	return socket.Write(buffer)
+}
+
+func (socket *rawSocket) writeWithFlags(buffer []byte, flags uintptr) (totalCount int, _ error) {
 	socket.writer.mutex.Lock()
 	defer socket.writer.mutex.Unlock()
+	socket.writer.flags = flags | unix.MSG_NOSIGNAL
 	for totalCount < len(buffer) && len(socket.unsent) == 0 {
 		count, err := socket.transferBytes(&socket.writer, "write", buffer[totalCount:])
 		if totalCount += count; errors.Is(err, errWouldBlock) {

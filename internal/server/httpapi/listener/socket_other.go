@@ -16,6 +16,8 @@ func configureListenSocket(_, _ string, _ syscall.RawConn) error { return nil }
 // getInputAge returns zero, because only Linux reports when data arrived.
 func getInputAge(net.Conn) time.Duration { return 0 }
 
+func writeWithMoreToFollow(socket net.Conn, buffer []byte) (int, error) { return socket.Write(buffer) }
+
 func isReset(net.Conn) bool { return false }
 
 func refuseQueuedConnection(syscall.RawConn, []byte) bool { return false }
