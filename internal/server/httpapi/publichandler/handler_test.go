@@ -168,7 +168,9 @@ func TestBackendErrorsKeepTheirOutcomeAndLoseTheirText(t *testing.T) {
 			done(api.ReadResult{}, errors.New("unexpected"))
 		}
 	})
-	f.Send("GET", "/v1/kv/a", "").ExpectProblem(publicapi.ErrUnavailable, "")
+	if body := f.Send("GET", "/v1/kv/a", "").ExpectProblem(publicapi.ErrUnavailable, "").Body; !strings.Contains(body, `"shard":1`) {
+		t.Errorf("the error does not name the key's shard: %s", body)
+	}
 }
 
 func TestWriteIDsAndResolve(t *testing.T) {

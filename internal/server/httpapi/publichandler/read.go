@@ -49,6 +49,10 @@ func (handler *Handler) encodeRead(origin listener.Origin, reads []keyRead) list
 	read := &reads[0]
 	var encoded listener.Response
 	switch problem := read.getProblem(); {
+	case problem != nil && problem.Type == publicapi.ErrUnavailable.Type:
+		named := *problem
+		named.Shard = int(wire.GetShard(read.key, handler.reader.shardCount))
+		encoded = listener.NewProblemResponse(&named)
 	case problem != nil:
 		encoded = listener.NewProblemResponse(problem)
 	case read.isUnchanged():
