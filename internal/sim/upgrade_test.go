@@ -166,16 +166,18 @@ func TestUpgrade_LeaderRefusesACommandOfALaterFormatThanItsGroup(t *testing.T) {
 	f.startAttempt(f.getNonMembers()[0], f.NewPut(0, inlineSize))
 	command := f.waitForCommand(proposals)
 	command.Body.(*wire.Write).ProposedAt = 1
-	propose := func() wire.Status {
+	propose := func() wire.Value {
 		request := &wire.ProposeRequest{Group: f.getDescriptor().Group, Command: command}
 		f.lastRequestID++
 		requestID := f.lastRequestID
 		f.deliver(message{wire.Envelope{Format: newFormat, RequestID: requestID, Body: request}, f.getNonMembers()[0], f.getLeader()})
-		return f.waitForReply(dropMessages(f, func(sent message, _ wire.Value) bool { return sent.RequestID == requestID })).(*wire.Result).Status
+		return f.waitForReply(dropMessages(f, func(sent message, _ wire.Value) bool { return sent.RequestID == requestID }))
 	}
-	f.require(propose() == wire.StatusMalformed, "a group of format %d accepted the command", oldFormat)
+	// A final result would fail a write that has only reached an outdated group.
+	f.require(isRefusal(propose(), wire.RefusalUnavailable), "a group of format %d did not refuse the command", oldFormat)
 	f.requireAdoption()
-	f.require(propose() != wire.StatusMalformed, "a group of format %d refused the command", newFormat)
+	_, isResult := propose().(*wire.Result)
+	f.require(isResult, "a group of format %d refused the command", newFormat)
 }
 
 // Consul's issue 11430, and etcd's 11362: the old program failed on the snapshots and the entries of the new one.
@@ -232,7 +234,10 @@ func TestUpgrade_BlockedOldMemberDelaysNothingAndAnswersNothingOnItsReturn(t *te
 	f.requireNeedsNewFormat(blocked)
 	nodes, err := runCall(f, 0, api.Operations.CollectNodeReports)
 	f.require(err == nil && nodes[blocked].Report == nil && nodes[blocked].FormatMismatch != nil, "got %+v and error %v, expected a mismatch", nodes[blocked], err)
+	oldMessages := recordMessages(f, func(sent message, _ wire.Value) bool { return sent.from == blocked })
 	f.rotate(3)
+	f.require(len(oldMessages.messages) == 0, "the old node sent %d messages", len(oldMessages.messages))
+	f.removeRules(oldMessages)
 	f.require(!slices.Contains(f.getMembers(), blocked), "the group %v has the old node", f.getMembers())
 	for range 20 {
 		for _, node := range others {

@@ -123,7 +123,7 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 	servingErr, nodeFaults := checkNodesCanServe(status), listNodeFaults(status)
 	switch degradedCount, exposureAge := countDegradedShards(status), getExposureAge(status); {
 	case status.UnavailableShardCount > 0:
-		return exitError{fmt.Errorf("%d of %d shards are unavailable", status.UnavailableShardCount, len(status.Shards)), checkCritical}
+		return exitError{errors.Join(fmt.Errorf("%d of %d shards are unavailable", status.UnavailableShardCount, len(status.Shards)), checkNodeFormats(status)), checkCritical}
 	case len(status.ListDivergedShards()) > 0:
 		return exitError{fmt.Errorf("replicas of shards %v have diverged", status.ListDivergedShards()), checkCritical}
 	case status.IsPlacementOmitted:

@@ -13,6 +13,13 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
+func checkNodeFormats(status adminapi.ClusterStatus) error {
+	if ids := status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.HasFormatMismatch }); len(ids) > 0 {
+		return fmt.Errorf("%s do not serve, because they need a program that runs format %d", adminapi.FormatNodeList(ids), status.ActiveFormat)
+	}
+	return nil
+}
+
 // listNodeFaults describes each kind of fault of a running node.
 func listNodeFaults(status adminapi.ClusterStatus) (faults []string) {
 	addFault := func(description string, hasFault func(adminapi.NodeHealth) bool) {
@@ -20,7 +27,9 @@ func listNodeFaults(status adminapi.ClusterStatus) (faults []string) {
 			faults = append(faults, adminapi.FormatNodeList(ids)+" "+description)
 		}
 	}
-	addFault(fmt.Sprintf("do not serve, because they need a program that runs format %d", status.ActiveFormat), func(node adminapi.NodeHealth) bool { return node.HasFormatMismatch })
+	if err := checkNodeFormats(status); err != nil {
+		faults = append(faults, err.Error())
+	}
 	addFault("have a stalled disk", func(node adminapi.NodeHealth) bool { return node.IsDiskStalled })
 	addFault("have a full disk", func(node adminapi.NodeHealth) bool { return node.IsDiskFull })
 	addFault("have an expired TLS certificate", func(node adminapi.NodeHealth) bool { return node.IsCertificateExpired })

@@ -42,3 +42,16 @@ func TestNodeThatStoppedAtAnUnknownCommandIsShownAndFailsTheCheck(t *testing.T) 
 		t.Errorf("got exit code %d, expected %d", err.code, checkWarning)
 	}
 }
+
+func TestCheckNamesTheFormatThatANodeNeeds(t *testing.T) {
+	for unavailableCount, expectedCode := range []int{checkWarning, checkCritical} {
+		status := adminapi.ClusterStatus{
+			NodeCount: 2, ActiveFormat: 8, UnavailableShardCount: unavailableCount,
+			NodeHealth: []adminapi.NodeHealth{{ID: 0, IsReachable: true, IsReady: true}, {ID: 1, HasFormatMismatch: true, ProgramFormat: 7}},
+		}
+		err, _ := errors.AsType[exitError](checkStatus(status, 0))
+		if err.ExitCode() != expectedCode || !strings.Contains(err.Error(), "nodes [1] do not serve, because they need a program that runs format 8") {
+			t.Errorf("got %v, expected exit code %d and the format", err, expectedCode)
+		}
+	}
+}

@@ -108,7 +108,7 @@ func (s *session) findRunningNodes(ctx context.Context, roster adminapi.Roster) 
 	return ids
 }
 
-func getNodeState(node adminapi.Node) string {
+func getNodeState(node probedNode) string {
 	state := "active"
 	if node.IsJoining() {
 		state = "joining"
@@ -117,6 +117,9 @@ func getNodeState(node adminapi.Node) string {
 	}
 	if node.HasOldKey() {
 		state += ", old key"
+	}
+	if node.Health.HasFormatMismatch {
+		state += fmt.Sprintf(", format %d does not match", node.Health.ProgramFormat)
 	}
 	return state
 }
@@ -148,7 +151,7 @@ func newNodeListCommand() *cobra.Command {
 		table := newTable(s.output)
 		fmt.Fprintln(table, "ID\tSTATE\tREADY\tADDRESS\tPUBLIC URL\tHOST\tZONE\tVERSION\tCERTIFICATE EXPIRY\tADDED BY")
 		for _, node := range nodes {
-			fmt.Fprintf(table, "%d\t%s\t%t\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", node.ID, getNodeState(node.Node), node.IsReady, formatText(node.Address),
+			fmt.Fprintf(table, "%d\t%s\t%t\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", node.ID, getNodeState(node), node.IsReady, formatText(node.Address),
 				formatText(node.PublicURL), formatText(node.Host), formatText(cmp.Or(node.Zone, "-")),
 				formatText(cmp.Or(node.Health.SoftwareVersion, "-")), formatTime(node.Health.CertificateExpiresAt), formatText(cmp.Or(node.AddedBy, "-")))
 		}

@@ -22,16 +22,24 @@ It lists the first nodes and shards of each kind, and all with --json.`,
 	}
 	isJSON := addJSONFlag(command)
 	return setRunner(command, func(ctx context.Context, s *session, _ []string) error {
-		status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithRecentHealth)
+		upgrade, err := s.getUpgradeStatus(ctx)
 		switch {
 		case err != nil:
 			return err
 		case *isJSON:
-			return s.printJSON(admin.DescribeUpgrade(status))
+			return s.printJSON(upgrade)
 		default:
-			return s.printUpgradeStatus(admin.DescribeUpgrade(status))
+			return s.printUpgradeStatus(upgrade)
 		}
 	})
+}
+
+func (s *session) getUpgradeStatus(ctx context.Context) (adminapi.UpgradeStatus, error) {
+	status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithRecentHealth)
+	if err == nil && status.ActiveFormat == 0 {
+		err = fmt.Errorf("the node that answered has a format before %d, from which there is no rolling upgrade: stop all nodes, as CHANGELOG.md describes", wire.FirstRollingFormat)
+	}
+	return admin.DescribeUpgrade(status), err
 }
 
 func describeUpgradeState(upgrade adminapi.UpgradeStatus) string {
@@ -146,11 +154,11 @@ and 1 after an error. The command can be interrupted and repeated at any time.`,
 // finalizeUpgrade returns the active format, or the reason why the cluster keeps its previous one. It sends no action
 // that the status rules out, because each adds to the audit log.
 func (s *session) finalizeUpgrade(ctx context.Context) (_ wire.Format, refusal, _ error) {
-	status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithRecentHealth)
+	upgrade, err := s.getUpgradeStatus(ctx)
 	if err != nil {
 		return 0, nil, err
 	}
-	switch upgrade := admin.DescribeUpgrade(status); upgrade.State {
+	switch upgrade.State {
 	case adminapi.UpgradeMixed:
 		return 0, errors.New(upgrade.Obstacle), nil
 	case adminapi.UpgradeReady:

@@ -74,6 +74,7 @@ var (
 	ErrShardFull          = newProblem("shard-full", http.StatusServiceUnavailable, "The shard's write buffer is full")
 	ErrDiskFull           = newProblem("disk-full", http.StatusServiceUnavailable, "Too few nodes have free disk space")
 	ErrUnavailable        = newProblem("unavailable", http.StatusServiceUnavailable, "The cluster did not answer before the timeout")
+	ErrFormatMismatch     = newProblem("format-mismatch", http.StatusServiceUnavailable, "The node's program does not run the format of its cluster")
 	ErrNotReady           = newProblem("not-ready", http.StatusServiceUnavailable, "The node is starting, stopping or disconnected")
 	ErrOutcomeUnknown     = newProblem("outcome-unknown", http.StatusGatewayTimeout, "The write may or may not take effect")
 )

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"log/slog"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
@@ -40,9 +41,9 @@ func (n *Node) startReadinessCheck() {
 				done(nil)
 				return
 			}
-			if now := clock.Now(); now >= nextLogAt && n.endpoint.CheckFormat() == nil {
+			if now := clock.Now(); now >= nextLogAt {
 				nextLogAt = now + readinessLogInterval
-				n.endpoint.Logger.Info("readiness waits for a shard", "shard", shard, "is_serving", isServing, "has_rotated", hasRotated, "is_verified", isVerified)
+				n.getReadinessLogger().Info("readiness waits for a shard", "shard", shard, "is_serving", isServing, "has_rotated", hasRotated, "is_verified", isVerified)
 			}
 			if clock.Now() >= deadline {
 				done(nil)
@@ -61,6 +62,13 @@ func (n *Node) startReadinessCheck() {
 			n.waitForRecovery(deadline)
 		}
 	})
+}
+
+func (n *Node) getReadinessLogger() *slog.Logger {
+	if mismatch := n.describeFormatMismatch(); mismatch != "" {
+		return n.endpoint.Logger.With("format_mismatch", mismatch)
+	}
+	return n.endpoint.Logger
 }
 
 // waitForRecovery reports the node as ready once it counts in all its groups. After deadline it ignores the shards

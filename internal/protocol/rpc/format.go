@@ -21,8 +21,8 @@ const (
 // the format of a message before it handles that message, and its disk records the format before any later write. A
 // node whose disk lacks that record thus holds nothing that its previous program cannot read.
 //
-// A process whose program does not support the active format handles no message. To the protocol it is a node behind a
-// partition, which is safe in every state.
+// A process whose program does not support the active format sends and handles only notices. To the protocol it is a node
+// behind a partition, which is safe in every state.
 type formatState struct {
 	own wire.FormatNotice
 	// current is the active format, or the program's newest if that is older.
@@ -39,16 +39,29 @@ type formatMismatch struct {
 	observedAt time.Duration
 }
 
-func newFormatState(newest wire.Format, softwareVersion string) formatState {
-	state := formatState{own: wire.FormatNotice{Formats: wire.NewFormats(newest), SoftwareVersion: softwareVersion}}
-	state.raiseActive(wire.FirstRollingFormat)
-	return state
+// noticeOnlyNetwork drops every message. Peers would answer them all, and the answers would have no effect.
+type noticeOnlyNetwork struct{ env.Network }
+
+func (n noticeOnlyNetwork) Send(to wire.NodeID, payload []byte) {
+	if payload[0] == wire.FormatNoticeTag {
+		n.Network.Send(to, payload)
+	}
 }
 
-func (s *formatState) raiseActive(format wire.Format) {
-	formats := &s.own.Formats
+func newFormatState(newest wire.Format, softwareVersion string) formatState {
+	return formatState{own: wire.FormatNotice{Formats: wire.NewFormats(newest), SoftwareVersion: softwareVersion}, current: wire.FirstRollingFormat}
+}
+
+func (e *Endpoint) raiseActiveFormat(format wire.Format) {
+	s, formats := &e.formats, &e.formats.own.Formats
 	formats.Active = max(formats.Active, format)
 	s.current, s.isUnsupported = min(formats.Active, formats.Newest), !formats.Supports(formats.Active)
+	if restricted, isRestricted := e.Network.(noticeOnlyNetwork); isRestricted {
+		e.Network = restricted.Network
+	}
+	if s.isUnsupported {
+		e.Network = noticeOnlyNetwork{e.Network}
+	}
 }
 
 func (s *formatState) isCurrent(payload []byte) bool {
@@ -63,7 +76,7 @@ func (e *Endpoint) LoadFormat(newest, initial wire.Format, softwareVersion strin
 		return fmt.Errorf("the record of the active format: %w", err)
 	}
 	e.formats = newFormatState(newest, softwareVersion)
-	if e.formats.raiseActive(max(stored.Formats.Active, initial)); e.formats.own.Formats.Active > newest {
+	if e.raiseActiveFormat(max(stored.Formats.Active, initial)); e.formats.own.Formats.Active > newest {
 		return e.CheckFormat()
 	}
 	return nil
@@ -83,7 +96,7 @@ func (e *Endpoint) LearnFormat(format wire.Format) {
 	if format <= e.GetFormats().Active {
 		return
 	}
-	e.formats.raiseActive(format)
+	e.raiseActiveFormat(format)
 	if err := e.CheckFormat(); err != nil {
 		e.Logger.Error("the node has stopped serving", "error", err)
 		return

@@ -87,11 +87,12 @@ func TestProgramThatSkipsAFormatNeitherServesNorFinalizes(t *testing.T) {
 	p := newFormatPeers(t, firstFormat+1, firstFormat+2)
 	p.sendMessage(1)
 	p.sendMessage(0)
-	if p.endpoints[0].GetFormats().Active != firstFormat || p.endpoints[0].FindFormatMismatch(1, 0) == nil || p.endpoints[1].CheckFormat() == nil || p.handledCounts[1] > 0 {
+	if p.endpoints[0].GetFormats().Active != firstFormat || p.endpoints[0].FindFormatMismatch(1, 0) == nil || p.endpoints[1].CheckFormat() == nil || p.handledCounts != [2]int{} {
 		t.Fatalf("got %+v and %+v, and %v handled messages", p.endpoints[0].GetFormats(), p.endpoints[1].GetFormats(), p.handledCounts)
 	}
 	p.runOn(0, func(e *Endpoint) { e.LearnFormat(firstFormat + 1) })
-	if p.sendMessage(1); p.endpoints[1].CheckFormat() != nil {
+	p.runOn(0, func(e *Endpoint) { e.sendFormatNotice(1) })
+	if _, isRestricted := p.endpoints[1].Network.(noticeOnlyNetwork); isRestricted || p.endpoints[1].CheckFormat() != nil {
 		t.Errorf("after the finalization that it waited for: %v", p.endpoints[1].CheckFormat())
 	}
 }

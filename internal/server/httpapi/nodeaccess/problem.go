@@ -44,7 +44,7 @@ func GetProblem(err error) *publicapi.Problem {
 		return publicapi.ErrUnavailable.WithDetail("no majority of the nodes reported the same time: check their clocks and connections")
 	default:
 		if mismatch, isMismatch := errors.AsType[*wire.FormatError](err); isMismatch {
-			return publicapi.ErrUnavailable.WithDetail("%v", mismatch)
+			return publicapi.ErrFormatMismatch.WithDetail("%v", mismatch)
 		}
 		return publicapi.ErrUnavailable
 	}
