@@ -3,18 +3,19 @@ package manage
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
-	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 func newOKToStopCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "ok-to-stop ID...",
-		Short: "Check that the cluster can spare these nodes",
+		Short: "Check that the cluster can spare these nodes, or select the next batch of them",
 		Long: `Check that each group of these nodes keeps a recovery quorum of active members without them,
 that every other node has verified or refilled its copies since its start, that no object has lost
 half of its copies, that writes keep a second zone, and that at most 12% of the nodes would be down.
@@ -24,10 +25,16 @@ from a restart, lags, has no peer TCP, or loses full-size datagrams.
 
 With --wait, an approval reserves the stop: in other checks, these nodes count as down until they are
 ready after a restart, or until --reserve has passed. Stop them within that time. If a group needs
-them as its only members in a second zone, the wait reserves the stop early, and rotates the groups.`,
-		Args: cobra.MinimumNArgs(1),
+them as its only members in a second zone, the wait reserves the stop early, and rotates the groups.
+
+With --batch, the cluster selects those of the nodes that should stop next: whole hosts, up to 2% of
+all nodes. The command prints their IDs on standard output, one on each line. Restart them, and repeat
+it with the remaining nodes.`,
+		Example: "  shiftkv node ok-to-stop 7 --wait\n  shiftkv node ok-to-stop 0-4095 --batch --wait",
+		Args:    cobra.MinimumNArgs(1),
 	}
 	isWaiting := command.Flags().Bool("wait", false, "wait until the answer is yes")
+	selectsBatch := command.Flags().Bool("batch", false, "approve and print the largest safe batch of the nodes, instead of all or none")
 	duration := command.Flags().Duration("reserve", 0, fmt.Sprintf("time for which the stop is reserved (default %v with --wait, and otherwise 0)", defaultStopReservation))
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
 		ids, err := adminapi.ParseNodeIDs(arguments)
@@ -45,49 +52,67 @@ them as its only members in a second zone, the wait reserves the stop early, and
 			return err
 		}
 		var preparation stopPreparation
-		check := func() (bool, string, error) {
-			checkError, err := s.approveStop(ctx, ids, *duration, &preparation)
-			if checkError != nil {
-				return false, checkError.Error(), err
+		var verdict adminapi.StopVerdict
+		check := func() (_ bool, _ string, err error) {
+			verdict, err = s.approveStop(ctx, adminapi.StopCheck{IDs: ids, SelectsBatch: *selectsBatch}, *duration, &preparation)
+			switch {
+			case verdict.Obstacle != "":
+				return false, verdict.Obstacle, err
+			case *duration == 0:
+				return true, fmt.Sprintf("it is safe to stop nodes %s now, but that is not reserved", adminapi.FormatNodeIDs(verdict.IDs)), err
 			}
-			if *duration == 0 {
-				return true, fmt.Sprintf("it is safe to stop nodes %s now, but that is not reserved", adminapi.FormatNodeIDs(ids)), err
-			}
-			return true, fmt.Sprintf("it is safe to stop nodes %s within %v", adminapi.FormatNodeIDs(ids), *duration), err
+			return true, fmt.Sprintf("it is safe to stop nodes %s within %v", adminapi.FormatNodeIDs(verdict.IDs), *duration), err
 		}
 		if *isWaiting {
-			return s.waitUntil(ctx, check)
+			err = s.waitUntil(ctx, check)
+		} else {
+			err = s.requireSafe(check)
 		}
-		isSafe, reason, err := check()
-		if err == nil && !isSafe {
-			return notMetError{fmt.Errorf("not safe: %s", reason)}
-		} else if err == nil {
-			s.reportf("OK: %s", reason)
+		if err != nil || !*selectsBatch {
+			return err
 		}
+		_, err = fmt.Fprintln(s.output, strings.ReplaceAll(adminapi.FormatNodeIDs(verdict.IDs), ",", "\n"))
 		return err
 	})
 }
 
-// checkStop returns the reason why the cluster cannot spare ids, given the stops that were reserved up to stopVersion.
-// It is safety.ErrNoOutsideMember only if there is no other.
-func (s *session) checkStop(ctx context.Context, ids []wire.NodeID) (stopVersion wire.Version, checkError, _ error) {
-	roster, err := s.getRosterWithNodes(ctx, ids)
+func (s *session) requireSafe(check func() (isSafe bool, reason string, err error)) error {
+	isSafe, reason, err := check()
+	if err == nil && !isSafe {
+		return notMetError{fmt.Errorf("not safe: %s", reason)}
+	} else if err == nil {
+		s.reportf("OK: %s", reason)
+	}
+	return err
+}
+
+// checkStop returns the cluster's verdict. It probes the public URLs only before a positive one, because that costs a
+// request to every node.
+func (s *session) checkStop(ctx context.Context, check adminapi.StopCheck) (adminapi.StopVerdict, error) {
+	requestVerdict := func(client *adminapi.Client, ctx context.Context) (adminapi.StopVerdict, error) {
+		return client.CheckStop(ctx, check)
+	}
+	verdict, err := callAdmin(ctx, s, requestVerdict)
+	if verdict.IsPermanent {
+		return verdict, notMetError{fmt.Errorf("not safe: %s", verdict.Obstacle)}
+	}
+	if err != nil || verdict.Obstacle != "" && !verdict.NeedsRotation {
+		return verdict, err
+	}
+	roster, err := s.getRosterWithNodes(ctx, check.IDs)
 	if err != nil {
-		return 0, nil, err
+		return verdict, err
 	}
-	status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
-	if err != nil {
-		return 0, nil, err
-	}
-	if err := safety.CheckStopIsPossible(status, ids); err != nil {
-		return 0, nil, notMetError{fmt.Errorf("not safe: %w", err)}
-	}
-	return status.StopVersion, safety.CheckStop(status, ids, func() (probes []safety.Probe) {
-		for _, node := range s.probeNodes(ctx, roster) {
-			probes = append(probes, safety.Probe{ID: node.ID, IsDraining: node.IsDraining, IsReady: node.IsReady, IsRunning: node.isRunning})
+	roster.Nodes = slices.DeleteFunc(roster.Nodes, func(node adminapi.Node) bool { return slices.Contains(verdict.DownIDs, node.ID) })
+	for _, node := range s.probeNodes(ctx, roster) {
+		if !node.IsReady {
+			check.UnreadyIDs = append(check.UnreadyIDs, node.ID)
 		}
-		return probes
-	}), nil
+	}
+	if len(check.UnreadyIDs) == 0 {
+		return verdict, nil
+	}
+	return callAdmin(ctx, s, requestVerdict)
 }
 
 // getRosterWithNodes returns the current roster, or an error if it lacks a node of ids.

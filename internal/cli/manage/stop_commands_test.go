@@ -18,13 +18,14 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
+	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 // newStatusWithZones has one node in the zone of each letter of zones. Only the first reachableCount are reachable.
 func newStatusWithZones(zones string, reachableCount int) adminapi.ClusterStatus {
 	status := adminapi.ClusterStatus{NodeCount: len(zones)}
 	for id, zone := range zones {
-		status.NodeHealth = append(status.NodeHealth, adminapi.NodeHealth{ID: wire.NodeID(id), Zone: string(zone), IsReachable: id < reachableCount})
+		status.NodeHealth = append(status.NodeHealth, adminapi.NodeHealth{ID: wire.NodeID(id), Zone: string(zone), IsReachable: id < reachableCount, IsReady: id < reachableCount})
 	}
 	return status
 }
@@ -52,6 +53,12 @@ func runWithStatusSource(t *testing.T, command *cobra.Command, getStatus func(pa
 			document = adminapi.Settings{}
 		case adminapi.ReserveStops.Path:
 			document = adminapi.NodeSelection{}
+		case adminapi.StopCheckPath:
+			var check adminapi.StopCheck
+			if err := json.NewDecoder(request.Body).Decode(&check); err != nil {
+				t.Error(err)
+			}
+			document = safety.EvaluateStop(status, check)
 		case adminapi.StatusPath:
 			document = status
 		case adminapi.HealthPath:
@@ -86,6 +93,12 @@ func runWithStatusSource(t *testing.T, command *cobra.Command, getStatus func(pa
 func TestWaitForAStopFollowsTheRoster(t *testing.T) {
 	if err := runOKToStop(t, newStatusWithZones("aaa", 3), 2, "1", "--wait", "--wait-timeout", "15s"); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestNodeWhosePublicURLDoesNotAnswerCountsAsDown(t *testing.T) {
+	if err := runOKToStop(t, newStatusWithZones("aaa", 3), 2, "1"); err == nil || !strings.Contains(err.Error(), "2 of 3 nodes would be down") {
+		t.Errorf("got %v, expected the limit on nodes that are down", err)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
-	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 const (
@@ -27,24 +26,25 @@ type stopPreparation struct {
 	nextStartAt time.Time
 }
 
-// approveStop checks the stop of ids, and reserves it for duration unless that is zero. It repeats the check if another
-// stop was reserved, or a node changed, in between.
-func (s *session) approveStop(ctx context.Context, ids []wire.NodeID, duration time.Duration, preparation *stopPreparation) (checkError, _ error) {
+// approveStop returns the verdict on check, and reserves the stop of its nodes for duration unless that is zero. It repeats
+// the check if another stop was reserved, or a node changed, in between.
+func (s *session) approveStop(ctx context.Context, check adminapi.StopCheck, duration time.Duration, preparation *stopPreparation) (verdict adminapi.StopVerdict, err error) {
 	for range maxReservationAttempts {
-		stopVersion, stopError, err := s.checkStop(ctx, ids)
-		if duration != 0 && errors.Is(stopError, safety.ErrNoOutsideMember) {
-			return stopError, s.prepareStop(ctx, ids, stopVersion, preparation)
+		switch verdict, err = s.checkStop(ctx, check); {
+		case err != nil || duration == 0:
+			return verdict, err
+		case verdict.NeedsRotation:
+			return verdict, s.prepareStop(ctx, verdict.IDs, verdict.StopVersion, preparation)
+		case verdict.Obstacle != "":
+			return verdict, nil
 		}
-		if stopError != nil || err != nil || duration == 0 {
-			return stopError, err
+		request := adminapi.StopReservationRequest{IDs: verdict.IDs, CheckedVersion: verdict.StopVersion, DurationMilliseconds: duration.Milliseconds()}
+		if _, err = sendAction(ctx, s, adminapi.ReserveStops, request); !errors.Is(err, adminapi.ErrRefused) {
+			return verdict, err
 		}
-		_, err = sendAction(ctx, s, adminapi.ReserveStops, adminapi.StopReservationRequest{IDs: ids, CheckedVersion: stopVersion, DurationMilliseconds: duration.Milliseconds()})
-		if !errors.Is(err, adminapi.ErrRefused) {
-			return nil, err
-		}
-		checkError = err
+		verdict.Obstacle = err.Error()
 	}
-	return checkError, nil
+	return verdict, nil
 }
 
 // prepareStop reserves the stop of ids before its approval, and requests a rotation. Each new group then gets a member

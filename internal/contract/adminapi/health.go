@@ -22,9 +22,10 @@ type ClusterHealth struct {
 	StopVersion wire.Version `json:"stop_version,string"`
 }
 
-// NodeHealth is wire.NodeReport in JSON. Unless IsReachable is set, only ID, Zone, IsDraining and IsStopReserved are known.
+// NodeHealth is wire.NodeReport in JSON. Unless IsReachable is set, only ID, Host, Zone, IsDraining and IsStopReserved are known.
 type NodeHealth struct {
 	ID             wire.NodeID  `json:"id"`
+	Host           string       `json:"host,omitempty"`
 	Zone           string       `json:"zone,omitempty"`
 	IsDraining     bool         `json:"is_draining"`
 	IsReachable    bool         `json:"is_reachable"`

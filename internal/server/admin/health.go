@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -17,6 +19,18 @@ func (s *Service) GetClusterHealth(ctx context.Context, _ wire.Token) (adminapi.
 // GetRecentClusterHealth is GetClusterHealth for periodic requests. See api.Operations.CollectRecentNodeReports.
 func (s *Service) GetRecentClusterHealth(ctx context.Context, _ wire.Token) (adminapi.ClusterHealth, error) {
 	return s.collectHealth(ctx, api.Operations.CollectRecentNodeReports)
+}
+
+// getStatusWithHealth returns what the checks of package safety need.
+func (s *Service) getStatusWithHealth(ctx context.Context, actor wire.Token) (status adminapi.ClusterStatus, _ error) {
+	var health adminapi.ClusterHealth
+	var requests errgroup.Group
+	requests.Go(func() (err error) { status, err = s.GetClusterStatus(ctx, actor); return err })
+	requests.Go(func() (err error) { health, err = s.GetClusterHealth(ctx, actor); return err })
+	err := requests.Wait()
+	status.SetNodeHealth(health.Nodes)
+	status.StopVersion = health.StopVersion
+	return status, err
 }
 
 func (s *Service) collectHealth(ctx context.Context, collectReports func(api.Operations, func([]api.ReportedNode, error))) (adminapi.ClusterHealth, error) {
@@ -41,7 +55,7 @@ func (s *Service) collectHealth(ctx context.Context, collectReports func(api.Ope
 
 func describeNodeHealth(node api.ReportedNode) adminapi.NodeHealth {
 	report := node.Report
-	health := adminapi.NodeHealth{ID: node.ID, Zone: node.Zone, IsDraining: node.IsDraining, IsReachable: report != nil}
+	health := adminapi.NodeHealth{ID: node.ID, Host: node.Host, Zone: node.Zone, IsDraining: node.IsDraining, IsReachable: report != nil}
 	if notice := node.FormatMismatch; notice != nil {
 		health.HasFormatMismatch, health.ProgramFormat, health.SoftwareVersion = true, notice.Formats.Newest, notice.SoftwareVersion
 	}

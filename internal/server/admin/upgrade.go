@@ -3,8 +3,6 @@ package admin
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -66,17 +64,12 @@ func (s *Service) FinalizeUpgrade(ctx context.Context, actor wire.Token, request
 
 // checkFinalization returns the stop version at which the cluster can activate format.
 func (s *Service) checkFinalization(ctx context.Context, actor wire.Token, format wire.Format) (*wire.Version, error) {
-	var status adminapi.ClusterStatus
-	var health adminapi.ClusterHealth
-	var requests errgroup.Group
-	requests.Go(func() (err error) { status, err = s.GetClusterStatus(ctx, actor); return err })
-	requests.Go(func() (err error) { health, err = s.GetClusterHealth(ctx, actor); return err })
-	if err := requests.Wait(); err != nil {
+	status, err := s.getStatusWithHealth(ctx, actor)
+	if err != nil {
 		return nil, err
 	}
-	status.SetNodeHealth(health.Nodes)
 	if err := safety.CheckFinalization(status, format); err != nil {
 		return nil, adminapi.ErrRefused.WithDetail("%v", err)
 	}
-	return &health.StopVersion, nil
+	return &status.StopVersion, nil
 }

@@ -51,6 +51,19 @@ func CheckCopies(status adminapi.ClusterStatus, ignored ...wire.NodeID) error {
 	return nil
 }
 
+// omitCopyCountsDuringAbsences returns status without its copy counts if a large cluster has absent nodes. It is only for
+// decisions that keep every disk, and that also limit the nodes that are down to placement.DownShare.
+//
+// Nodes become absent during a long attack. That outdates every count, and the objects that the attacker has chosen
+// are never counted or repaired, although no copy is less reachable than before. The copy count is sized for that share,
+// once placement.CrashedPercent is a whole node. See journal/rolling-restart.md.
+func omitCopyCountsDuringAbsences(status adminapi.ClusterStatus) adminapi.ClusterStatus {
+	if len(status.AbsentNodes) == 0 || status.GetActiveNodeCount()*placement.CrashedPercent < 100 {
+		return status
+	}
+	return omitCopyCounts(status)
+}
+
 // hasReachableNode reports whether any node of ids is reachable.
 func hasReachableNode(status adminapi.ClusterStatus, ids []wire.NodeID) bool {
 	return slices.ContainsFunc(status.NodeHealth, func(node adminapi.NodeHealth) bool { return node.IsReachable && slices.Contains(ids, node.ID) })

@@ -26,11 +26,11 @@ func CheckFinalization(status adminapi.ClusterStatus, format wire.Format) error 
 	if len(ids) == 0 {
 		return nil
 	}
-	probes := make([]Probe, len(status.NodeHealth))
+	nodes := make([]nodeState, len(status.NodeHealth))
 	for index, node := range status.NodeHealth {
-		probes[index] = Probe{ID: node.ID, IsDraining: node.IsDraining, IsReady: node.IsReachable, IsRunning: true}
+		nodes[index] = nodeState{ID: node.ID, IsDraining: node.IsDraining, IsReady: node.IsReachable, IsRunning: true}
 	}
-	if err := cmp.Or(checkDownShare(probes, ids), CheckZonesAcceptWrites(status, ids...), checkGroupsCanSpare(status, ids)); err != nil {
+	if err := cmp.Or(checkDownShare(nodes, ids), CheckZonesAcceptWrites(status, ids...), checkGroupsCanSpare(omitCopyCountsDuringAbsences(status), ids)); err != nil {
 		return fmt.Errorf("%s are unreachable or have a reserved stop, so their programs may not run format %d, and without them %w",
 			adminapi.FormatNodeList(ids), format, err)
 	}

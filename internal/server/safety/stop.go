@@ -5,36 +5,33 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// ErrNoOutsideMember marks the error of a stop that a rotation can make safe.
-var ErrNoOutsideMember = errors.New("would have no active member outside zone")
+// errNoOutsideMember marks the error of a stop that a rotation can make safe.
+var errNoOutsideMember = errors.New("would have no active member outside zone")
 
-// CheckStop returns the reason why the cluster cannot spare ids, alone or together with the nodes whose stops are
-// reserved. It is ErrNoOutsideMember only if there is no other reason. getProbes is called at most once, and only if
-// the groups can spare ids, because it costs a request to every node.
-func CheckStop(status adminapi.ClusterStatus, ids []wire.NodeID, getProbes func() []Probe) error {
-	getNodes := sync.OnceValue(func() []Probe { return applyHealth(getProbes(), status.NodeHealth) })
+// checkStop returns the reason why the cluster cannot spare ids, alone or together with the nodes whose stops are
+// reserved. It is errNoOutsideMember only if there is no other reason.
+func checkStop(status adminapi.ClusterStatus, nodes []nodeState, ids []wire.NodeID) error {
 	var memberError error
 	checkError := checkStopWithReservedStops(status, ids, func(stopped []wire.NodeID) error {
-		if groupError := checkGroupsCanSpare(status, stopped); errors.Is(groupError, ErrNoOutsideMember) {
+		if groupError := checkGroupsCanSpare(status, stopped); errors.Is(groupError, errNoOutsideMember) {
 			memberError = cmp.Or(memberError, groupError)
 		} else if groupError != nil {
 			return groupError
 		}
-		return checkDownShare(getNodes(), stopped)
+		return checkDownShare(nodes, stopped)
 	})
 	return cmp.Or(checkError, memberError)
 }
 
-// CheckStopIsPossible returns an error if CheckStop refuses ids for their zones, and would do so with every node
+// checkStopIsPossible returns an error if checkStop refuses ids for their zones, and would do so with every node
 // healthy. Waiting cannot end that error.
-func CheckStopIsPossible(status adminapi.ClusterStatus, ids []wire.NodeID) error {
+func checkStopIsPossible(status adminapi.ClusterStatus, ids []wire.NodeID) error {
 	var healthy adminapi.ClusterStatus
 	for _, node := range status.NodeHealth {
 		healthy.NodeHealth = append(healthy.NodeHealth, adminapi.NodeHealth{ID: node.ID, Zone: node.Zone, IsDraining: node.IsDraining, IsReachable: true})
@@ -102,7 +99,7 @@ func checkOutsideMembersRemain(status adminapi.ClusterStatus, ids []wire.NodeID)
 	if shard, zone, exists := findCriticalZone(status, func(outside []wire.NodeID) bool {
 		return len(outside) > 0 && !slices.ContainsFunc(outside, func(member wire.NodeID) bool { return !slices.Contains(ids, member) })
 	}); exists {
-		return fmt.Errorf(`shard %d %w %q, and refuse writes: "shiftkv node ok-to-stop --wait" has it draw another, unless --reserve is 0`, shard, ErrNoOutsideMember, zone)
+		return fmt.Errorf(`shard %d %w %q, and refuse writes: "shiftkv node ok-to-stop --wait" has it draw another, unless --reserve is 0`, shard, errNoOutsideMember, zone)
 	}
 	return nil
 }

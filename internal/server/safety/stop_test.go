@@ -32,7 +32,7 @@ func TestStopMustLeaveAUsableNodeInASecondZone(t *testing.T) {
 		{"aabb", 3, true, false},
 	} {
 		status, ids := newStatusWithZones(test.zones, test.reachableCount), []wire.NodeID{2}
-		err, rosterErr := checkGroupsCanSpare(status, ids), CheckStopIsPossible(status, ids)
+		err, rosterErr := checkGroupsCanSpare(status, ids), checkStopIsPossible(status, ids)
 		if (err != nil) != test.isRefused || test.isRefused && (rosterErr != nil) != test.isPermanent {
 			t.Errorf("%+v: got %v, and %v with every node healthy", test, err, rosterErr)
 		}

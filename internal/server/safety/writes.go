@@ -41,7 +41,7 @@ func CanPathsCarryWrites(status adminapi.ClusterStatus) bool {
 
 // CheckZonesAcceptWrites returns an error if a write needs a copy in a zone in which no node can take one, without stopped.
 func CheckZonesAcceptWrites(status adminapi.ClusterStatus, stopped ...wire.NodeID) error {
-	var nodes []wire.Node
+	nodes := make([]wire.Node, 0, len(status.NodeHealth))
 	for _, node := range status.NodeHealth {
 		nodes = append(nodes, wire.Node{ID: node.ID, Zone: node.Zone, IsDraining: node.IsDraining})
 	}
@@ -65,7 +65,7 @@ func CheckGroupsConfirmWrites(status adminapi.ClusterStatus) error {
 
 // findCriticalZone returns a critical zone of a data shard, such that the active members outside it satisfy predicate.
 func findCriticalZone(status adminapi.ClusterStatus, predicate func(outside []wire.NodeID) bool) (_ wire.ShardID, zone string, exists bool) {
-	var nodes []wire.Node
+	nodes := make([]wire.Node, 0, len(status.NodeHealth))
 	nodeZones := map[wire.NodeID]string{}
 	for _, node := range status.NodeHealth {
 		nodes, nodeZones[node.ID] = append(nodes, wire.Node{Zone: node.Zone, IsDraining: node.IsDraining}), node.Zone

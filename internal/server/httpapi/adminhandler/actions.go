@@ -28,6 +28,7 @@ func (handler *Handler) addOperationRoutes() {
 	service := handler.service
 	handler.routes[adminapi.HealthPath] = adminRoute{http.MethodGet, wire.RoleAdmin, handler.serveClusterHealth}
 	handler.routes[adminapi.SurvivorScanPath] = adminRoute{http.MethodPost, wire.RoleAdmin, handler.serveSurvivorScan}
+	handler.routes[adminapi.StopCheckPath] = adminRoute{http.MethodPost, wire.RoleAdmin, handler.serveStopCheck}
 	addHealthQuery(handler, adminapi.TicketPath, handler.issueTicket)
 	addQuery(handler, adminapi.TokensPath, service.ListTokens)
 	addQuery(handler, adminapi.RosterPath, service.ListNodes)
