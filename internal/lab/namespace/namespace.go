@@ -67,6 +67,10 @@ func EnableLoopback() error {
 	if err == nil {
 		err = netlink.LinkSetUp(link)
 	}
+	// Loopback would otherwise deliver a sender's run of datagrams as one packet, which a firewall rule drops or passes whole.
+	if err == nil {
+		err = netlink.LinkSetGSOMaxSegs(link, 1)
+	}
 	if err != nil {
 		return fmt.Errorf("enable the loopback interface, which needs CAP_NET_ADMIN in the namespace: %w", err)
 	}

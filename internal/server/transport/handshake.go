@@ -89,6 +89,10 @@ func (t *Transport) completeHandshake(p *peer, received *packet, now time.Durati
 	p.previous, p.current = p.current, created
 	p.responses = responseTracker{}
 	t.counters.handshakes.Add(1)
-	t.scheduleReply(p, created)
+	if received.kind == packetOffer {
+		t.scheduleReply(p, created)
+	} else {
+		t.markReady(p)
+	}
 	return created
 }

@@ -12,13 +12,23 @@ func TestFirstContactAddsTwoDatagrams(t *testing.T) {
 	proxy := startProxy(t)
 	recording := proxy.startRecording()
 	requireDelivery(t, proxy.first, proxy.second, 1024+200)
+	requireDelivery(t, proxy.second, proxy.first, 1024+200)
 	var kinds []packetType
-	for _, datagram := range recording()[:3] {
+	for _, datagram := range recording() {
 		kinds = append(kinds, packetType(datagram[1]))
 	}
-	if expected := []packetType{packetHello, packetOffer, packetAccept}; !slices.Equal(kinds, expected) {
+	if expected := []packetType{packetHello, packetOffer, packetAccept, packetData}; !slices.Equal(kinds, expected) {
 		t.Fatalf("packet types are %v, expected %v", kinds, expected)
 	}
+	if !readState(proxy.first, func() bool { return proxy.first.peers[2].current.unconfirmedBlock == nil }) {
+		t.Error("the answer has not confirmed the session")
+	}
+}
+
+func TestSecondUnansweredMessageConfirmsTheSession(t *testing.T) {
+	proxy := startProxy(t)
+	requireDelivery(t, proxy.first, proxy.second, 10)
+	requireDelivery(t, proxy.first, proxy.second, 10)
 	waitUntil(t, "the session is confirmed", func() bool {
 		return readState(proxy.first, func() bool { return proxy.first.peers[2].current.unconfirmedBlock == nil })
 	})

@@ -84,7 +84,8 @@ func (r *receiver) handleSealedPacket(p *peer, received *packet, datagram []byte
 		r.replies.addDatagram(append(returned, datagram[packetPrefixSize:]...), p, r.now)
 		return
 	}
-	if s == nil {
+	isNewSession := s == nil
+	if isNewSession {
 		if s = r.completeHandshake(p, received, r.now); s == nil {
 			return
 		}
@@ -100,7 +101,9 @@ func (r *receiver) handleSealedPacket(p *peer, received *packet, datagram []byte
 		return
 	}
 	r.confirmSession(p, s)
-	if received.kind == packetAccept {
+	// The answer to the first messages confirms the session, although it may follow a barrier or a disk read. A peer
+	// that gets none sends accept packets, until this rule answers one.
+	if received.kind == packetAccept && (!isNewSession || len(plaintext) == 0) {
 		r.scheduleReply(p, s)
 	}
 	r.visitFrames(plaintext, func(decoded frame) { r.handleFrame(p, s, &decoded) })

@@ -63,6 +63,7 @@ type datagramSocket struct {
 	// unresponsiveMutex guards those two fields once the transport has started.
 	unresponsiveMutex sync.Mutex
 	isClosed          atomic.Bool
+	segmentation      segmentationState
 }
 
 func listenForDatagrams(network string, address *net.UDPAddr) (*datagramSocket, error) {
@@ -77,7 +78,9 @@ func listenForDatagrams(network string, address *net.UDPAddr) (*datagramSocket, 
 	// Some systems refuse a size above their limit. The default size then applies.
 	_ = connection.SetReadBuffer(socketBufferSize)
 	_ = connection.SetWriteBuffer(socketBufferSize)
-	return &datagramSocket{network: network, connection: connection, rawConnection: rawConnection, unresponsiveRawConnection: rawConnection}, nil
+	socket := &datagramSocket{network: network, connection: connection, rawConnection: rawConnection, unresponsiveRawConnection: rawConnection}
+	socket.segmentation.detectSupport(rawConnection)
+	return socket, nil
 }
 
 func (s *datagramSocket) close() error {

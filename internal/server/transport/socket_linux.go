@@ -87,30 +87,60 @@ func (v *messageVector) transferDatagrams(systemCall, descriptor uintptr, count 
 
 // datagramWriter is the reusable state of sendmmsg.
 type datagramWriter struct {
-	vector                  messageVector
+	vector   messageVector
+	controls [sendBatchSize]segmentControl
+	// pendingCount and sentCount count the headers of vector, each of which has one run of datagrams.
 	pendingCount, sentCount int
 	// send is created once, because a closure for each call would allocate.
 	send func(descriptor uintptr)
 }
 
 // writeDatagrams returns how many leading datagrams the kernel accepted. It never blocks.
-func (w *datagramWriter) writeDatagrams(socket *datagramSocket, datagrams []addressedDatagram) int {
+func (w *datagramWriter) writeDatagrams(socket *datagramSocket, datagrams []addressedDatagram) (acceptedCount int) {
 	if w.send == nil {
 		w.send = func(descriptor uintptr) {
 			w.sentCount = w.vector.transferDatagrams(unix.SYS_SENDMMSG, descriptor, w.pendingCount)
 		}
 	}
-	isForUnresponsivePeer := datagrams[0].isForUnresponsivePeer
-	for index, datagram := range datagrams {
-		if datagram.isForUnresponsivePeer != isForUnresponsivePeer {
-			break
-		}
-		w.pendingCount = index + 1
-		w.vector.setBuffer(index, datagram.content)
-		w.vector.addresses[index].encodeAddress(datagram.address)
+	w.prepareHeaders(datagrams, socket.segmentation.isEnabled)
+	w.sendHeaders(socket, datagrams[0].isForUnresponsivePeer)
+	if w.sentCount == 0 && w.vector.headers[0].Iovlen > 1 && w.vector.errno != unix.EAGAIN {
+		socket.segmentation.startPause()
+		w.prepareHeaders(datagrams, func() bool { return false })
+		w.sendHeaders(socket, datagrams[0].isForUnresponsivePeer)
 	}
+	for index := range w.sentCount {
+		acceptedCount += int(w.vector.headers[index].Iovlen)
+	}
+	return acceptedCount
+}
+
+// prepareHeaders takes the leading datagrams that use the same socket.
+func (w *datagramWriter) prepareHeaders(datagrams []addressedDatagram, maySegment func() bool) {
+	v := &w.vector
+	w.pendingCount = 0
+	for start := 0; start < len(datagrams) && datagrams[start].isForUnresponsivePeer == datagrams[0].isForUnresponsivePeer; w.pendingCount++ {
+		runLength := countSegments(datagrams[start:])
+		if runLength > 1 && !maySegment() {
+			runLength = 1
+		}
+		for index := start; index < start+runLength; index++ {
+			v.setBuffer(index, datagrams[index].content)
+		}
+		v.addresses[start].encodeAddress(datagrams[start].address)
+		header := &v.headers[w.pendingCount].Msghdr
+		if *header = v.headers[start].Msghdr; runLength > 1 {
+			header.SetIovlen(runLength)
+			w.controls[w.pendingCount].attachTo(header, len(datagrams[start].content))
+		}
+		start += runLength
+	}
+}
+
+// sendHeaders sets sentCount.
+func (w *datagramWriter) sendHeaders(socket *datagramSocket, isForUnresponsivePeer bool) {
 	if !isForUnresponsivePeer && !w.sendPending(socket.rawConnection) {
-		return w.sentCount
+		return
 	}
 	socket.unresponsiveMutex.Lock()
 	defer socket.unresponsiveMutex.Unlock()
@@ -119,7 +149,6 @@ func (w *datagramWriter) writeDatagrams(socket *datagramSocket, datagrams []addr
 		_ = full.Close() // The kernel still sends what it has queued.
 		w.sendPending(socket.unresponsiveRawConnection)
 	}
-	return w.sentCount
 }
 
 // sendPending sets sentCount, and reports whether the send buffer of connection was full.

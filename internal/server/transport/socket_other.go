@@ -11,6 +11,11 @@ import (
 // deferPortSelection does nothing, since only Linux has IP_BIND_ADDRESS_NO_PORT.
 func deferPortSelection(string, string, syscall.RawConn) error { return nil }
 
+// segmentationState is empty, since only Linux has UDP_SEGMENT.
+type segmentationState struct{}
+
+func (*segmentationState) detectSupport(syscall.RawConn) {}
+
 // datagramWriter makes one system call for each datagram, since only Linux has sendmmsg.
 type datagramWriter struct{}
 

@@ -23,13 +23,20 @@ func addAddress(t *testing.T, link netlink.Link, prefix string) *netlink.Addr {
 	return address
 }
 
-func TestUnresolvedNeighborsDoNotBlockOtherPeers(t *testing.T) {
+// enterNamespace returns false after it has run the test in a process with a network namespace of its own.
+func enterNamespace(t *testing.T) (isInside bool) {
 	if !namespace.IsInside() {
 		if code, err := namespace.Reexecute([]string{"-test.run=^" + t.Name() + "$"}, nil); err != nil {
 			t.Skip(err)
 		} else if code != 0 {
 			t.Fatalf("the test in the network namespace exited with code %d", code)
 		}
+	}
+	return namespace.IsInside()
+}
+
+func TestUnresolvedNeighborsDoNotBlockOtherPeers(t *testing.T) {
+	if !enterNamespace(t) {
 		return
 	}
 	requireNoError(t, namespace.EnableLoopback())
