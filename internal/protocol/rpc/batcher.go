@@ -6,11 +6,13 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 )
 
-// Batcher merges waiters into paced batches: at once when idle, and otherwise one batch each Interval. A
+// Batcher merges waiters into paced batches: after IdleDelay when idle, and otherwise one batch each Interval. A
 // waiter only ever joins a batch that has not started, which is what lets reads share a barrier.
 type Batcher[Waiter any] struct {
 	Clock    env.Clock
 	Interval time.Duration
+	// IdleDelay is the wait of a batch that could start at once, so that its first waiter does not get it alone.
+	IdleDelay time.Duration
 	// MaxRunning bounds the batches that have started and not finished.
 	MaxRunning int
 	// RunBatch must lead to exactly one call of FinishBatch.
@@ -24,6 +26,9 @@ type Batcher[Waiter any] struct {
 
 // Add queues waiter for the next batch.
 func (b *Batcher[Waiter]) Add(waiter Waiter) {
+	if now := b.Clock.Now(); len(b.waiters) == 0 && now >= b.nextStartAt {
+		b.nextStartAt = now + b.IdleDelay
+	}
 	b.waiters = append(b.waiters, waiter)
 	b.scheduleBatch()
 }
