@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
 	"github.com/jorvik-press/shiftkv/internal/lab/slowdown"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
@@ -198,6 +200,29 @@ func (r *costRun) drawKey() history.KeyIndex {
 	}
 }
 
+// runReads returns the latencies of the reads, and of their attempts that unblocked nodes admitted.
+func (r *costRun) runReads(duration time.Duration) (reads, attempts appLoad) {
+	startedCount := 0
+	recordAttempt := func(node wire.NodeID) func(api.ReadResult, error) {
+		startedAt := r.Now()
+		return func(_ api.ReadResult, err error) {
+			if err == nil {
+				attempts = append(attempts, r.Now()-startedAt)
+			} else if errors.Is(err, api.ErrUnavailable) && r.GetMachine(node).LossRate == 0 {
+				attempts = append(attempts, appTimeout)
+			}
+		}
+	}
+	for endsAt := r.Now() + duration; r.Now() < endsAt && r.GetFailure() == nil; r.RunFor(time.Second / time.Duration(normalReadRate*r.Config.NodeCount)) {
+		startedCount++
+		r.sendAppRead(&r.apps[r.Random.IntN(len(r.apps))], appRead{key: sim.GetKeyName(r.drawKey()), onAttempt: recordAttempt}, func(latency time.Duration) {
+			reads = append(reads, latency)
+		})
+	}
+	r.waitUntil("the last read", func() bool { return len(reads) == startedCount })
+	return slices.Sorted(slices.Values(reads)), slices.Sorted(slices.Values(attempts))
+}
+
 // measurePhase logs the datagrams and the latency of the reads of duration.
 func (r *costRun) measurePhase(name string, duration time.Duration) {
 	sumCPUTime := func() (cpuTime time.Duration) {
@@ -208,10 +233,32 @@ func (r *costRun) measurePhase(name string, duration time.Duration) {
 	}
 	counter := newDatagramCounter(r.fixture)
 	startCPUTime := sumCPUTime()
-	reads := r.runAppReads(r.apps, normalReadRate, duration, func() (history.KeyIndex, bool) { return r.drawKey(), true })
+	startCounts := r.countPeerRequests()
+	reads, attempts := r.runReads(duration)
 	cpuTime := sumCPUTime()
 	r.require(r.GetFailure() == nil, "the cluster failed: %v", r.GetFailure())
-	r.t.Logf("%s: median %v, %v, CPU %v a read\n%s", name, reads.getQuantile(0.5), reads, (cpuTime-startCPUTime)/time.Duration(len(reads)), counter.describeTotals(len(reads)))
+	r.t.Logf("%s: median %v, %v, CPU %v a read, load ratio %.2f\n  attempts: %v\n%s", name, reads.getQuantile(0.5), reads,
+		((cpuTime - startCPUTime) / time.Duration(len(reads))).Round(time.Microsecond), r.getLoadRatio(startCounts, len(reads)), attempts, counter.describeTotals(len(reads)))
+}
+
+// countPeerRequests returns the counter of each running process that is not blocked.
+func (r *costRun) countPeerRequests() map[*core.Node]int {
+	counts := map[*core.Node]int{}
+	for _, id := range r.ListNodes() {
+		if node := r.GetNode(id); node != nil && r.GetMachine(id).LossRate == 0 {
+			counts[node] = int(node.GetNodeStatus().Counters.PeerRequests)
+		}
+	}
+	return counts
+}
+
+// getLoadRatio returns A3 since startCounts, if readCount client requests were spread evenly.
+func (r *costRun) getLoadRatio(startCounts map[*core.Node]int, readCount int) float64 {
+	maxCount, totalCount, counts := 0, 0, r.countPeerRequests()
+	for node, count := range counts {
+		maxCount, totalCount = max(maxCount, count-startCounts[node]), totalCount+count-startCounts[node]
+	}
+	return float64(maxCount*len(counts)+readCount) / float64(totalCount+readCount)
 }
 
 // TestMeasureDatagrams prints the simulated figures of journal/datagrams.md. It has the load and the faults of scenarios/insider.yaml.
@@ -228,7 +275,7 @@ func TestMeasureDatagrams(t *testing.T) {
 		r.SlowDown(slowdown.Slowdown{PausedShare: 0.3, MaxPause: 200 * time.Millisecond, SyncDelay: 100 * time.Millisecond}, time.Hour, healthy[:len(nodes)/3]...)
 	}
 	r.startDesignWrites(healthy, r.drawKey)
-	r.runAppReads(r.apps, normalReadRate, 10*time.Second, func() (history.KeyIndex, bool) { return r.drawKey(), true })
+	r.runReads(10 * time.Second)
 	r.measurePhase("normal", 5*time.Second)
 	for _, node := range blocked {
 		r.GetMachine(node).LossRate = 1
