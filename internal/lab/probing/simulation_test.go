@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -106,16 +107,17 @@ func (s *simulation) runTrial(attacker strategy, trialTime time.Duration) {
 	for _, id := range blocked {
 		s.isBlocked[id] = true
 	}
-	interval := ReadInterval
+	interval, drawCoordinator := ReadInterval, func() wire.NodeID { return DrawCoordinator(s.config.NodeCount, blocked, s.random) }
 	if trialTime < SlotDuration {
-		interval = trialTime / (2 * ReadCount)
+		// Reads through that many coordinators would make the member busy, and its barriers would outlast a trial.
+		interval, drawCoordinator = trialTime/(2*ReadCount), sync.OnceValue(drawCoordinator)
 	}
 	for range max(1, trialTime/SlotDuration) {
 		minLatency, remainingCount := time.Hour, ReadCount
 		for index := range ReadCount {
 			s.Schedule(time.Duration(index)*interval, func() {
 				sentAt := s.Now()
-				s.startRead(DrawCoordinator(s.config.NodeCount, blocked, s.random), func() {
+				s.startRead(drawCoordinator(), func() {
 					minLatency = min(minLatency, s.Now()-sentAt)
 					if remainingCount--; remainingCount == 0 {
 						observeLatency(minLatency)
