@@ -10,12 +10,17 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
-const acceptRetryDelay = 100 * time.Millisecond
+const (
+	acceptRetryDelay = 100 * time.Millisecond
+	// processorsPerAcceptor is how many processors one goroutine can keep busy with handshakes.
+	processorsPerAcceptor = 8
+)
 
 // Config configures a Listener.
 type Config struct {
@@ -89,7 +94,9 @@ func (listener *Listener) GetConnections() *ConnectionTable { return listener.co
 // Start serves connections until Shutdown.
 func (listener *Listener) Start() {
 	go listener.netHTTP.serve()
-	go listener.acceptConnections()
+	for range countShares(runtime.GOMAXPROCS(0), processorsPerAcceptor) {
+		go listener.acceptConnections()
+	}
 	go listener.connections.expireIdleConnections()
 }
 

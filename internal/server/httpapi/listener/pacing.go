@@ -19,6 +19,8 @@ const (
 	requestQuantum = 64
 	pacedInputSize = 16 << 10
 	refusalQuantum = 128
+	// A round ends as soon as one processor is idle. A handshake for each would then queue ahead of the next reads.
+	processorsPerHandshake = 4
 
 	maxBurstWait    = 500 * time.Millisecond
 	maxOverloadWait = 100 * time.Millisecond
@@ -38,10 +40,18 @@ func newPacers(yield func()) *pacers {
 	processorCount := runtime.GOMAXPROCS(0)
 	newPacer := func(quantum int) *admission.Pacer[ClientAddress] {
 		return admission.NewPacer[ClientAddress](admission.PacerConfig{
-			Yield: yield, Quantum: quantum * processorCount, MaxWait: maxBurstWait, OverloadWait: maxOverloadWait, MaxRefusals: refusalQuantum * processorCount,
+			Yield: yield, Quantum: quantum, MaxWait: maxBurstWait, OverloadWait: maxOverloadWait, MaxRefusals: refusalQuantum * processorCount,
 		})
 	}
-	return &pacers{handshakes: newPacer(1), anonymousRequests: newPacer(requestQuantum), tokenRequests: newPacer(requestQuantum), input: newPacer(1)}
+	return &pacers{
+		handshakes:        newPacer(countShares(processorCount, processorsPerHandshake)),
+		anonymousRequests: newPacer(requestQuantum * processorCount), tokenRequests: newPacer(requestQuantum * processorCount), input: newPacer(processorCount),
+	}
+}
+
+// countShares returns the number of shares of up to shareSize that make up totalCount.
+func countShares(totalCount, shareSize int) int {
+	return (totalCount + shareSize - 1) / shareSize
 }
 
 // admitHandshake is a tls.Config.GetConfigForClient, which runs after the ClientHello has arrived and before any
