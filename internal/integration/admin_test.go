@@ -53,8 +53,14 @@ func TestTokensMaintenanceAndAuditLog(t *testing.T) {
 	c.runCommand("relocation resume")
 	c.runCommand("exposure --wait --cutoff", cutoff)
 
+	c.startCommand(scoped, "cluster set-faults --blocked-percent 15").requireExit(t, 1, "without a prefix")
+	c.startCommand(c.token, "cluster set-faults --blocked-percent 0").requireExit(t, 1, "from 10% to 20%")
+	c.startCommand(c.token, "cluster set-faults --zone-loss").requireExit(t, 1, "needs more zones")
+	c.runCommand("cluster set-faults --blocked-percent 15")
+	requireContains(t, c.runCommand("status"), "15% blocked and 2% crashed")
+
 	log := c.runCommand("audit --json")
-	requireContains(t, log, `"action":"token.revoke"`, `"holder":"editor"`, `"outcome":"refused"`, "pause=true", created.ID)
+	requireContains(t, log, `"action":"token.revoke"`, `"holder":"editor"`, `"outcome":"refused"`, "pause=true", "blocked_percent=15", created.ID)
 	if strings.Contains(log, "skv_") {
 		t.Fatalf("the audit log has a secret:\n%s", log)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
 // startWithoutThirdZone returns three zones of 8 nodes, and a group of the first two. The third is isolated, and no rotation is scheduled.
@@ -49,6 +50,28 @@ func TestGroupOfTwoZonesRotatesWhenTheThirdReturns(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	f.requireValue(zones[1][0], 0, write)
 	f.saveVia(zones[1][0], f.NewPut(0, inlineSize))
+}
+
+func TestYoungGroupRotatesWithinSecondsOfTheLossAndOfTheReturnOfAZone(t *testing.T) {
+	config := newConfig()
+	config.NodeCount, config.ZoneCount, config.Tuning.GroupSize, config.Settings.EpochDuration = 48, 3, 17, time.Hour
+	config.RoundTrips = sim.NewRoundTripMatrix(3, 30*time.Millisecond, 80*time.Millisecond, 150*time.Millisecond)
+	runOnSeeds(t, config, 6, func(f *fixture) {
+		f.SetLayoutFrozen(false)
+		write := f.save(f.NewPut(0, inlineSize))
+		requireRotation := func(event string, timeout time.Duration) {
+			epoch, startedAt := f.getEpoch(), f.Now()
+			f.require(f.RunUntil(func() bool { return f.getEpoch() > epoch }, timeout), "no rotation within %v of the %s", timeout, event)
+			t.Logf("a successor leads %v after the %s", f.Now()-startedAt, event)
+		}
+		reconnect := f.CutOffZone(0)
+		requireRotation("loss of a zone", 10*time.Second)
+		reconnect()
+		requireRotation("return", 5*time.Second)
+		f.CutOffZone(1)
+		requireRotation("loss of another zone", 9*time.Second)
+		f.requireValue(0, 0, write)
+	})
 }
 
 func TestHalfOfAGroupInOneZoneAcknowledgesNoWrite(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/plan"
+	"github.com/jorvik-press/shiftkv/internal/cli/setup"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
@@ -43,11 +45,15 @@ for another node count.`,
 	flags.Float64Var(&input.WriteRate, "writes", 0, "`NUMBER` of writes per second")
 	flags.DurationVar(&input.EpochDuration, "epoch", config.DefaultEpochDuration, "mean time between two rotations of a shard")
 	flags.DurationVar(&input.RelocationPeriod, "relocation-period", config.DefaultRelocationPeriod, "time in which relocation covers all data")
+	setup.AddFaultFlags(command, &input.Faults)
 	isJSON := flags.Bool("json", false, "print the result as JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		size, err := humanize.ParseBytes(*valueSize)
 		if err != nil || size > wire.MaxValueSize {
 			return fmt.Errorf("--value-size is %q, and must be a size from 0 to 1MiB", *valueSize)
+		}
+		if err := placement.CheckBlockedPercent(input.Faults.BlockedPercent); err != nil {
+			return err
 		}
 		input.ValueSize = int(size)
 		applyDefaultLoad(&input, flags.Changed)

@@ -140,6 +140,8 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 		return exitError{errors.New("no group can complete a handover"), checkWarning}
 	case safety.CheckReachableCopies(status) != nil:
 		return exitError{safety.CheckReachableCopies(status), checkWarning}
+	case status.GetDimensions().CheckFaults(status.Faults) != nil:
+		return exitError{status.GetDimensions().CheckFaults(status.Faults), checkWarning}
 	case maxExposureAge > 0 && exposureAge > maxExposureAge:
 		return exitError{fmt.Errorf("the exposure age %s exceeds --max-exposure-age %s", exposureAge, maxExposureAge), checkWarning}
 	default:
@@ -191,7 +193,11 @@ func printSizes(table io.Writer, status adminapi.ClusterStatus) {
 	}
 	nodeCount := status.GetActiveNodeCount()
 	copyCount := status.GetCopyCount()
-	fmt.Fprintf(table, "\nGroup size:\t%d\n", placement.GetGroupSize(nodeCount, status.ShardCount))
+	fmt.Fprintf(table, "\nGroup size:\t%d\n", status.GetDimensions().GetGroupSize(status.Faults))
+	fmt.Fprintf(table, "Tolerates:\t%v\n", status.GetDimensions().ReduceFaults(status.Faults))
+	if err := status.GetDimensions().CheckFaults(status.Faults); err != nil {
+		fmt.Fprintf(table, "\tless than the setting: %v\n", err)
+	}
 	fmt.Fprintf(table, "Copies:\t%d, of which a write needs %d\n", copyCount, placement.GetRequiredCopyCount(nodeCount, copyCount))
 }
 

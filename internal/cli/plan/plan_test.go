@@ -2,6 +2,7 @@ package plan
 
 import (
 	"encoding/json"
+	"errors"
 	"math"
 	"strings"
 	"testing"
@@ -45,6 +46,20 @@ func TestGrownClusterIsComparedWithNewCluster(t *testing.T) {
 		if !strings.Contains(text.String(), expected) {
 			t.Errorf("expected %q in:\n%s", expected, &text)
 		}
+	}
+}
+
+func TestFurtherFaultsHaveACostOrNeedMoreZones(t *testing.T) {
+	input := fullScale
+	input.Faults.BlockedPercent = 15
+	result, err := Calculate(input)
+	var text strings.Builder
+	if err = errors.Join(err, result.WriteText(&text)); err != nil || !strings.Contains(text.String(), "groups of 63 members, and the default ones 37") {
+		t.Errorf("got error %v and:\n%s", err, &text)
+	}
+	input.Faults.HasZoneLoss = true
+	if _, err := Calculate(input); err == nil || !strings.Contains(err.Error(), "needs more zones") {
+		t.Errorf("got error %v, expected one that asks for more zones", err)
 	}
 }
 

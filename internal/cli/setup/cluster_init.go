@@ -25,7 +25,7 @@ node. A cluster is created once, so an existing cluster file is never overwritte
 		Example: "  (umask 077; shiftkv cluster init --roster roster.yaml > admin.token)",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := rejectZeroFlags(command, "epoch", "relocation-period", "shards"); err != nil {
+			if err := rejectZeroFlags(command, "epoch", "relocation-period", "shards", BlockedPercentFlag); err != nil {
 				return err
 			}
 			return runClusterInit(command, rosterPath, outputPath, options)
@@ -37,6 +37,7 @@ node. A cluster is created once, so an existing cluster file is never overwritte
 	flags.DurationVar(&options.EpochDuration, "epoch", config.DefaultEpochDuration, "mean time between two rotations of a shard")
 	flags.DurationVar(&options.RelocationPeriod, "relocation-period", config.DefaultRelocationPeriod, "time in which relocation covers all data")
 	flags.IntVar(&options.ShardCount, "shards", 0, "number of shards, which never changes (default: computed from the node count)")
+	AddFaultFlags(command, &options.Faults)
 	requireFlag(command, "roster")
 	return command
 }

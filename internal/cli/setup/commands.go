@@ -11,7 +11,7 @@ import (
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		NewParentCommand("node", "Set up, add, remove and check nodes", newNodeInitCommand()),
-		NewParentCommand("cluster", "Create and export the cluster file", newClusterInitCommand()),
+		NewParentCommand("cluster", "Create and export the cluster file, and change the faults to tolerate", newClusterInitCommand()),
 		newServeCommand(),
 		newDevCommand(),
 	}

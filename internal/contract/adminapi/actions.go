@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -170,7 +171,7 @@ type ShardRestore struct {
 	WaivedNodes []wire.NodeID `json:"without_nodes,omitempty"`
 }
 
-// MaintenanceRequest asks for work ahead of the schedule, or pauses relocation.
+// MaintenanceRequest asks for work ahead of the schedule, pauses relocation, or changes the tolerated faults.
 type MaintenanceRequest struct {
 	Rotate   bool `json:"rotate"`
 	Relocate bool `json:"relocate"`
@@ -183,6 +184,14 @@ type MaintenanceRequest struct {
 	Cutoff time.Time `json:"cutoff,omitzero"`
 	// Pause, unless nil, pauses or resumes relocation.
 	Pause *bool `json:"pause,omitempty"`
+	// BlockedPercent and HasZoneLoss, unless nil, replace that part of Settings.Faults. A change rotates every group.
+	BlockedPercent *int  `json:"blocked_percent,omitempty"`
+	HasZoneLoss    *bool `json:"zone_loss,omitempty"`
+}
+
+// SetsFaults reports whether the request names a part of Settings.Faults.
+func (request MaintenanceRequest) SetsFaults() bool {
+	return request.BlockedPercent != nil || request.HasZoneLoss != nil
 }
 
 // Settings is the body of GET /v1/settings.
@@ -193,6 +202,8 @@ type Settings struct {
 	RotateBefore            time.Time `json:"rotate_before,omitzero"`
 	RelocateBefore          time.Time `json:"relocate_before,omitzero"`
 	RelocatePrefix          string    `json:"relocate_prefix"`
+	// Faults are those that the groups are to tolerate.
+	Faults placement.Faults `json:"faults"`
 	// The versions order the last request of each kind without a clock. A relayout moves every group and all data.
 	RotationVersion   wire.Version `json:"rotation_version,string"`
 	RelocationVersion wire.Version `json:"relocation_version,string"`

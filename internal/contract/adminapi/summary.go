@@ -81,6 +81,12 @@ func (request MaintenanceRequest) String() string {
 	if request.Pause != nil {
 		text += fmt.Sprintf(" pause=%t", *request.Pause)
 	}
+	if request.BlockedPercent != nil {
+		text += fmt.Sprintf(" blocked_percent=%d", *request.BlockedPercent)
+	}
+	if request.HasZoneLoss != nil {
+		text += fmt.Sprintf(" zone_loss=%t", *request.HasZoneLoss)
+	}
 	return text
 }
 

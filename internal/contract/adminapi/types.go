@@ -34,6 +34,10 @@ type ClusterStatus struct {
 	NodeCount int    `json:"node_count"`
 	// InactiveNodeCount is how many of NodeCount are joining or draining.
 	InactiveNodeCount int `json:"inactive_node_count"`
+	// LargestZoneSize counts the active nodes of the largest zone.
+	LargestZoneSize int `json:"largest_zone_size"`
+	// Faults are those that the groups are to tolerate.
+	Faults placement.Faults `json:"faults"`
 	// ShardCount is the number of data shards.
 	ShardCount            int `json:"shard_count"`
 	UnavailableShardCount int `json:"unavailable_shard_count"`
@@ -68,6 +72,11 @@ func (status ClusterStatus) GetActiveNodeCount() int {
 	return max(1, status.NodeCount-status.InactiveNodeCount)
 }
 
+// GetDimensions returns what decides the group size, besides Faults.
+func (status ClusterStatus) GetDimensions() placement.Dimensions {
+	return placement.Dimensions{NodeCount: status.GetActiveNodeCount(), ShardCount: max(1, status.ShardCount), LargestZoneSize: status.LargestZoneSize}
+}
+
 // OmitLostShards returns the status without those of lostShards that are unavailable data shards. Shards is
 // then a copy, which is no longer indexed by shard.
 func (status ClusterStatus) OmitLostShards(lostShards []wire.ShardID) ClusterStatus {
@@ -94,7 +103,7 @@ func (status ClusterStatus) DescribeRotationError() string {
 	}
 	// Without NodeHealth, it is unknown whether the inactive members are the draining nodes.
 	activeCount := max(0, status.NodeCount-max(len(inactive), status.InactiveNodeCount))
-	requiredCount := placement.GetMinGroupSize(placement.GetGroupSize(status.GetActiveNodeCount(), max(1, status.ShardCount)))
+	requiredCount := placement.GetMinGroupSize(status.GetDimensions().GetGroupSize(status.Faults))
 	if len(inactive) == 0 || activeCount >= requiredCount {
 		return ""
 	}

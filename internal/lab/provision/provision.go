@@ -5,7 +5,6 @@
 package provision
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
@@ -20,7 +19,6 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
-	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
@@ -111,10 +109,11 @@ func (c Cluster) BuildGenesis() wire.Genesis {
 		FirstVersion: 1, // Zero means a cluster of format version 1, whose nodes all refill at their first start.
 		ClusterID:    c.GetClusterID(),
 		CreatedAt:    createdAt,
-		ShardCount:   cmp.Or(c.Scenario.Cluster.ShardCount, placement.GetShardCount(len(c.Topology.Nodes))),
+		ShardCount:   c.Scenario.GetDimensions().ShardCount,
 		Tokens:       []wire.Token{{Hash: auth.HashSecret(c.GetToken()), Roles: wire.AllRoles, Holder: "lab", CreatedAt: createdAt}},
 		Settings:     wire.Settings{EpochDuration: c.Scenario.Cluster.Epoch, RelocationPeriod: c.Scenario.Cluster.RelocationPeriod},
 	}
+	genesis.Settings = c.Scenario.Cluster.GetFaults().ApplyTo(genesis.Settings)
 	for _, node := range c.Topology.Nodes {
 		var zone string
 		if c.Topology.ZoneCount > 0 {

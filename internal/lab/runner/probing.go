@@ -52,8 +52,8 @@ func (r *runner) runProbing(ctx context.Context, attackStart time.Time) {
 	settings, nodeCount := r.Scenario.Probing, r.Scenario.NodeCount
 	ctx, cancel := context.WithDeadline(ctx, attackStart.Add(r.Scenario.Duration))
 	defer cancel()
-	shardCount := placement.GetShardCount(nodeCount)
-	groupSize := placement.GetGroupSize(nodeCount, shardCount)
+	dimensions := r.Scenario.GetDimensions()
+	shardCount, groupSize := dimensions.ShardCount, dimensions.GetGroupSize(r.Scenario.Cluster.GetFaults())
 	attack := &probingAttack{
 		runner: r, reader: r.generator.NewProbeReader(), random: rand.New(rand.NewPCG(r.Scenario.Seed, 1)),
 		estimator: probing.NewEstimator(probing.Config{

@@ -2,10 +2,13 @@
 package scenario
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/slowdown"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // Scenario describes a cluster, its load and its faults. Every start time is an offset from the start of
@@ -46,6 +49,9 @@ type Cluster struct {
 	RelocationPeriod time.Duration `yaml:"relocation_period"`
 	// ShardCount, unless zero, replaces the default for the node count.
 	ShardCount int `yaml:"shards"`
+	// BlockedPercent and ToleratesZoneLoss are the faults that the groups are sized for.
+	BlockedPercent    int  `yaml:"blocked_percent"`
+	ToleratesZoneLoss bool `yaml:"zone_loss"`
 	// IsLayoutFrozen stops rotation and relocation before the cutoff, which makes the run a control.
 	IsLayoutFrozen bool `yaml:"frozen_layout"`
 	GOMAXPROCS     int  `yaml:"gomaxprocs"`
@@ -55,6 +61,20 @@ type Cluster struct {
 	UsesTLS bool `yaml:"tls"`
 	// CoreCount, unless zero, is the number of cores that the nodes of one machine share. The generator gets the others.
 	CoreCount int `yaml:"cores"`
+}
+
+// GetFaults returns the faults that the groups are sized for.
+func (c Cluster) GetFaults() placement.Faults {
+	return placement.Faults{BlockedPercent: c.BlockedPercent, HasZoneLoss: c.ToleratesZoneLoss}
+}
+
+// GetDimensions returns what decides the group size, besides the faults.
+func (s Scenario) GetDimensions() placement.Dimensions {
+	nodes := make([]wire.Node, s.NodeCount)
+	for index, zone := range s.AssignZones() {
+		nodes[index].Zone = s.Zones[zone].Name
+	}
+	return placement.NewZoneSizes(nodes).GetDimensions(cmp.Or(s.Cluster.ShardCount, placement.GetShardCount(s.NodeCount)))
 }
 
 // Network describes conditions that are no attack.

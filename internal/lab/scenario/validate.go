@@ -74,6 +74,10 @@ func validate(s *Scenario, root *yaml.Node) error {
 		"false in a scenario with faults, because a restarted node would not be frozen")
 	v.require(!s.Cluster.IsLayoutFrozen || !s.Schedule.WaitForExposure, "schedule.wait_for_exposure", true,
 		"false while the layout is frozen")
+	if len(*v.mistakes) == 0 {
+		err := s.GetDimensions().CheckFaults(s.Cluster.GetFaults())
+		v.require(err == nil, "cluster", "sized for "+s.Cluster.GetFaults().String(), fmt.Sprintf("other faults, because %v", err))
+	}
 	return errors.Join(*v.mistakes...)
 }
 

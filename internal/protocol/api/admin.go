@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -146,6 +147,8 @@ type NodeStatus struct {
 	// Nodes is the roster, sorted by ID.
 	Nodes              []wire.Node
 	IsRelocationPaused bool
+	// Faults are those that the settings name.
+	Faults placement.Faults
 	// AbsentNodes have not answered for many epochs, so other nodes replace their copies.
 	AbsentNodes []wire.NodeID
 	// HolderVersion is the catalog version at which the set of nodes whose copies count last changed.

@@ -7,11 +7,12 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/catalogtable"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// catalogDelta is what one merge must derive again. Only a change of the membership, an address, a host, a zone or
-// a drain decodes the whole roster. A key, a step or an absence updates a copy of it, with the same result.
+// catalogDelta is what one merge must derive again. Only a change of the membership, an address, a host, a zone,
+// a drain or the tolerated faults decodes the whole roster. A key, a step or an absence updates a copy of it, with the same result.
 type catalogDelta struct {
 	needsRebuild bool
 	hasSettings  bool
@@ -78,6 +79,7 @@ func hasSamePlacement(first, second *wire.Node) bool {
 func (c *Catalog) applyDelta(delta *catalogDelta) {
 	if delta.hasSettings {
 		c.decodeSettings()
+		delta.needsRebuild = delta.needsRebuild || placement.GetFaults(c.Settings) != c.Roster.Faults
 	}
 	if delta.needsRebuild {
 		c.rebuildRoster()
@@ -146,7 +148,7 @@ func (c *Catalog) decodeSettings() {
 
 // rebuildRoster decodes every node, and derives all that follows from the roster.
 func (c *Catalog) rebuildRoster() {
-	roster := &Roster{Sizes: c.tuning}
+	roster := &Roster{Sizes: c.tuning, Faults: placement.GetFaults(c.Settings)}
 	c.visitRecords(nodeKeyPrefix, func(record wire.Record) {
 		if id := record.Key[len(nodeKeyPrefix):]; len(id) == 2 {
 			roster.NextNodeID = wire.NodeID(binary.BigEndian.Uint16([]byte(id))) + 1

@@ -24,6 +24,8 @@ type Roster struct {
 	HostCount  int
 	Zones      placement.ZoneSizes
 	ZoneShares placement.ZoneShares
+	// Faults are those of the settings from which the sizes were computed.
+	Faults placement.Faults
 	// AbsentNodes have not answered for many epochs. Holders leaves them out, and the draining ones.
 	AbsentNodes []wire.NodeID
 	Holders     *placement.HolderSet
@@ -33,7 +35,7 @@ type Roster struct {
 	StepCounts [wire.AllSteps + 1]int
 }
 
-// computePlacement sets the order, the counts and the default sizes from Nodes.
+// computePlacement sets the order, the counts and the default sizes from Nodes and Faults.
 func (r *Roster) computePlacement(shardCount int) {
 	hosts := map[string]bool{}
 	for _, node := range r.Nodes {
@@ -42,15 +44,17 @@ func (r *Roster) computePlacement(shardCount int) {
 	}
 	r.Order, r.Zones = placement.NewOrder(r.Nodes), placement.NewZoneSizes(r.Nodes)
 	r.HostCount = max(1, len(hosts))
-	nodeCount := max(1, len(r.Order))
+	dimensions := r.Zones.GetDimensions(shardCount)
+	dimensions.NodeCount = max(1, dimensions.NodeCount)
+	nodeCount, faults := dimensions.NodeCount, dimensions.ReduceFaults(r.Faults)
 	if r.GroupSize == 0 {
-		r.GroupSize = placement.GetGroupSize(nodeCount, shardCount)
+		r.GroupSize = dimensions.GetGroupSize(faults)
 	}
 	if r.CopyCount == 0 {
 		r.CopyCount = placement.MaxCopyCount
 	}
 	r.GroupSize, r.CopyCount = min(r.GroupSize, nodeCount), min(r.CopyCount, nodeCount)
-	r.ZoneShares = r.Zones.DivideGroup(r.GroupSize, shardCount, placement.Faults{})
+	r.ZoneShares = r.Zones.DivideGroup(r.GroupSize, shardCount, faults)
 }
 
 // FindNode returns the node with the given ID, or nil.

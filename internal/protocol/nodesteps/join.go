@@ -12,7 +12,7 @@ import (
 // larger roster calls for. All data moves only if the roster more than doubles within one relocation period: it
 // would otherwise stay on the oldest nodes, a small and publicly known set, until the periodic scan.
 func PlanJoins(catalog api.Catalog, nodes []wire.Node, shardCount int, now wire.Timestamp) (update api.CatalogUpdate) {
-	isJoining, previousCount := map[wire.NodeID]bool{}, 0
+	isJoining := map[wire.NodeID]bool{}
 	for _, node := range nodes {
 		node.IsDraining, node.PendingSteps, isJoining[node.ID] = false, node.PendingSteps&^wire.StepJoin, true
 		// The end of an absence also makes the shards count their copies again, which a new zone needs.
@@ -21,19 +21,18 @@ func PlanJoins(catalog api.Catalog, nodes []wire.Node, shardCount int, now wire.
 			update.CompleteFirstJoins = append(update.CompleteFirstJoins, node.ID)
 		}
 	}
-	for _, node := range catalog.Nodes {
-		if !node.IsDraining && !isJoining[node.ID] {
-			previousCount++
-		}
+	previousNodes := slices.DeleteFunc(slices.Clone(catalog.Nodes), func(node wire.Node) bool { return node.IsDraining || isJoining[node.ID] })
+	settings, previousCount, nodeCount := catalog.Settings, len(previousNodes), len(previousNodes)+len(nodes)
+	getGroupSize := func(nodes []wire.Node) int {
+		return placement.NewZoneSizes(nodes).GetDimensions(shardCount).GetGroupSize(placement.GetFaults(settings))
 	}
-	settings, nodeCount := catalog.Settings, previousCount+len(nodes)
 	if settings.GrowthStartedAt.Add(settings.RelocationPeriod) < now {
 		settings.GrowthBaseCount, settings.GrowthStartedAt = previousCount, now
 	}
 	if nodeCount > max(2*settings.GrowthBaseCount, placement.MaxCopyCount) {
 		settings = settings.RequestRelocation("", now, catalog.Version+1)
 		settings.GrowthBaseCount, settings.GrowthStartedAt = nodeCount, now
-	} else if placement.GetGroupSize(nodeCount, shardCount) > placement.GetGroupSize(previousCount, shardCount) {
+	} else if getGroupSize(slices.Concat(previousNodes, update.PutNodes)) > getGroupSize(previousNodes) {
 		settings = settings.RequestRotation(now, catalog.Version+1)
 	}
 	settings.RepairBefore = now.Add(wire.CutoffMargin)

@@ -41,7 +41,7 @@ func NewZoneSizes(nodes []wire.Node) ZoneSizes {
 
 // GetDimensions returns those of a cluster with these zones.
 func (s ZoneSizes) GetDimensions(shardCount int) Dimensions {
-	dimensions := Dimensions{NodeCount: max(1, s.activeCount), ShardCount: shardCount, LargestZoneSize: 1}
+	dimensions := Dimensions{NodeCount: s.activeCount, ShardCount: shardCount}
 	if len(s.names) > 0 {
 		dimensions.LargestZoneSize = s.nodeCounts[s.names[0]]
 	}

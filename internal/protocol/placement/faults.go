@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
@@ -18,9 +20,24 @@ const (
 // Faults are the simultaneous faults that the groups are sized for. The zero value is the default.
 type Faults struct {
 	// BlockedPercent, unless zero, replaces DefaultBlockedPercent.
-	BlockedPercent int
+	BlockedPercent int `json:"blocked_percent"`
 	// HasZoneLoss adds the loss of any one zone.
-	HasZoneLoss bool
+	HasZoneLoss bool `json:"zone_loss"`
+}
+
+// GetFaults returns the faults that settings name, with the default applied.
+func GetFaults(settings wire.Settings) Faults {
+	faults := Faults{BlockedPercent: int(settings.BlockedPercent), HasZoneLoss: settings.ToleratesZoneLoss}
+	faults.BlockedPercent = faults.GetBlockedPercent()
+	return faults
+}
+
+// ApplyTo returns settings with these faults. It stores the default as zero.
+func (f Faults) ApplyTo(settings wire.Settings) wire.Settings {
+	if settings.BlockedPercent, settings.ToleratesZoneLoss = 0, f.HasZoneLoss; f.GetBlockedPercent() != DefaultBlockedPercent {
+		settings.BlockedPercent = uint8(f.GetBlockedPercent())
+	}
+	return settings
 }
 
 // GetBlockedPercent applies the default, and the limits that CheckRange enforces.
@@ -35,8 +52,13 @@ func (f Faults) IsDefault() bool {
 
 // CheckRange returns an error if BlockedPercent is neither zero nor within its limits.
 func (f Faults) CheckRange() error {
-	if cmp.Or(f.BlockedPercent, DefaultBlockedPercent) != f.GetBlockedPercent() {
-		return fmt.Errorf("the blocked share is %d%%, and must be from %d%% to %d%%", f.BlockedPercent, DefaultBlockedPercent, MaxBlockedPercent)
+	return CheckBlockedPercent(cmp.Or(f.BlockedPercent, DefaultBlockedPercent))
+}
+
+// CheckBlockedPercent returns an error unless percent is within its limits.
+func CheckBlockedPercent(percent int) error {
+	if percent < DefaultBlockedPercent || percent > MaxBlockedPercent {
+		return fmt.Errorf("the blocked share is %d%%, and must be from %d%% to %d%%", percent, DefaultBlockedPercent, MaxBlockedPercent)
 	}
 	return nil
 }
@@ -53,6 +75,9 @@ func (f Faults) String() string {
 func (f Faults) GetBlockedCount(nodeCount int) int { return nodeCount * f.GetBlockedPercent() / 100 }
 
 func getCrashedCount(nodeCount int) int { return scalePercent(nodeCount, CrashedPercent) }
+
+// GetDownShare returns the share of the nodes that are blocked or crashed.
+func (f Faults) GetDownShare() float64 { return float64(f.GetBlockedPercent()+CrashedPercent) / 100 }
 
 // GetDownCount returns the number of nodes that are blocked or crashed.
 func (f Faults) GetDownCount(nodeCount int) int {

@@ -29,20 +29,36 @@ func GetGroupSize(nodeCount, shardCount int) int {
 	return Dimensions{NodeCount: nodeCount, ShardCount: shardCount}.GetGroupSize(Faults{})
 }
 
-// GetGroupSize returns the least odd size, from 17, that meets MaxStallOdds under faults, or the node count if that is
-// less. If no size does, it leaves out the zone, and then the blocked share above the default. CheckFaults reports that.
+// GetGroupSize returns the least odd size, from 17, that meets MaxStallOdds under ReduceFaults(faults), or the node
+// count if that is less.
 func (d Dimensions) GetGroupSize(faults Faults) int {
-	for _, tolerated := range []Faults{faults, {BlockedPercent: faults.BlockedPercent}, {}} {
-		if size, exists := d.findGroupSize(tolerated); exists {
-			return size
-		}
-	}
-	return min(d.NodeCount, MaxGroupSize)
+	size, _ := d.findGroupSize(d.ReduceFaults(faults))
+	return size
 }
 
+// ReduceFaults returns faults if some group size tolerates them. Otherwise it leaves out the zone, and then the blocked
+// share above the default, so that a cluster keeps working after its roster has shrunk. CheckFaults reports that.
+func (d Dimensions) ReduceFaults(faults Faults) Faults {
+	for _, reduced := range []Faults{faults, {BlockedPercent: faults.BlockedPercent}} {
+		if _, exists := d.findGroupSize(reduced); exists {
+			return reduced
+		}
+	}
+	return Faults{}
+}
+
+// findGroupSize requires of a size above smallGroupSize that the remaining nodes can form a successor during the faults.
+// A size for the default faults always exists.
 func (d Dimensions) findGroupSize(faults Faults) (size int, exists bool) {
 	sizedShardCount := max(d.ShardCount, roundDownToPowerOfTwo(max(d.NodeCount/nodesPerSizedShard, minSizedShardCount)))
+	remainingCount := d.NodeCount - faults.GetDownCount(d.NodeCount)
+	if faults.HasZoneLoss {
+		remainingCount -= d.LargestZoneSize
+	}
 	for size = min(d.NodeCount, smallGroupSize); size <= min(d.NodeCount, MaxGroupSize); size += 2 {
+		if size > smallGroupSize && GetMinGroupSize(size) > remainingCount {
+			break
+		}
 		survivesAttack := GetStallOdds(d.NodeCount, sizedShardCount, size, faults) <= MaxStallOdds
 		if survivesAttack && (!faults.HasZoneLoss || d.GetZoneStallOdds(size, faults.GetBlockedCount(d.NodeCount)) <= MaxStallOdds) {
 			return size, true
@@ -59,14 +75,14 @@ func (d Dimensions) CheckFaults(faults Faults) error {
 	if _, exists := d.findGroupSize(faults); exists {
 		return nil
 	}
-	advice := "more nodes"
+	advice := "fewer faults"
 	for zoneCount := min(maxSuggestedZoneCount, d.NodeCount); faults.HasZoneLoss && zoneCount > 1; zoneCount-- {
 		if size, exists := d.DivideIntoZones(zoneCount).findGroupSize(faults); exists {
 			advice = fmt.Sprintf("more zones: with %d equal ones, a group has %d members", zoneCount, size)
 		}
 	}
-	return fmt.Errorf("no group of up to %d members tolerates %v, with %d nodes of which %d are in one zone. That needs %s",
-		min(d.NodeCount, MaxGroupSize), faults, d.NodeCount, d.LargestZoneSize, advice)
+	return fmt.Errorf("no group of up to %d members tolerates %v, with %d nodes of which %d are in one zone; that needs %s",
+		MaxGroupSize, faults, d.NodeCount, d.LargestZoneSize, advice)
 }
 
 // getFatalCount returns the number of members without which a group has no majority.

@@ -37,9 +37,12 @@ type zoneShare struct {
 // getMemberLimit rounds memberCount up. The tolerance keeps a whole number whole.
 func (z zoneShare) getMemberLimit() int { return int(math.Ceil(z.memberCount - 1e-9)) }
 
-// DivideGroup returns the shares of a group of groupSize.
+// DivideGroup returns the shares of a group of groupSize. The size for the loss of a zone assumes proportional ones.
 func (s ZoneSizes) DivideGroup(groupSize, shardCount int, faults Faults) ZoneShares {
 	proportional, _ := s.limitShares(groupSize, groupSize)
+	if faults.HasZoneLoss {
+		return proportional
+	}
 	for limit := (groupSize + targetZoneDivisor - 1) / targetZoneDivisor; limit < min(GetMajority(groupSize), proportional.GetMemberLimit()); limit++ {
 		limited, limitedCount := s.limitShares(groupSize, limit)
 		if limitedCount == len(limited.zones) {

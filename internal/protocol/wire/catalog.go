@@ -150,6 +150,9 @@ type Settings struct {
 	EarlierCutoffs [15]Timestamp
 	// Format is the last format that an administrator has finalized, or else that of the cluster file.
 	Format Format
+	// BlockedPercent and ToleratesZoneLoss are the placement.Faults that the groups are sized for. Zero selects the default.
+	BlockedPercent    uint8
+	ToleratesZoneLoss bool
 }
 
 // Genesis is the content of the cluster file: the initial catalog and the constants of a cluster.

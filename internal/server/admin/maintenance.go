@@ -10,6 +10,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -34,7 +35,7 @@ func describeSettings(settings wire.Settings) adminapi.Settings {
 	return adminapi.Settings{
 		EpochSeconds: settings.EpochDuration.Seconds(), RelocationPeriodSeconds: settings.RelocationPeriod.Seconds(),
 		IsRelocationPaused: settings.IsRelocationPaused, RotateBefore: convertTimestamp(settings.RotateBefore),
-		RelocateBefore: convertTimestamp(settings.RelocateBefore), RelocatePrefix: settings.RelocatePrefix,
+		RelocateBefore: convertTimestamp(settings.RelocateBefore), RelocatePrefix: settings.RelocatePrefix, Faults: placement.GetFaults(settings),
 		RotationVersion: settings.RotationVersion, RelocationVersion: settings.RelocationVersion,
 		RelayoutVersion: settings.RelayoutVersion, RelayoutCutoff: convertTimestamp(settings.RelayoutCutoff), EarlierCutoffs: earlierCutoffs,
 	}
@@ -71,8 +72,14 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 		return adminapi.Settings{}, publicapi.ErrMalformedRequest.WithDetail("%v", err)
 	}
 	var settings wire.Settings
-	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, _ error) {
-		if settings = catalog.Settings; request.Rotate || request.Relocate {
+	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
+		if settings = catalog.Settings; request.SetsFaults() {
+			if settings, err = s.planFaults(ctx, catalog, request); err != nil {
+				return update, err
+			}
+		}
+		// The size of a group never changes, so other faults need new groups.
+		if request.Rotate || request.Relocate || settings != catalog.Settings {
 			now, err := s.MeasureClusterTime(ctx)
 			if err == nil {
 				settings, err = planMaintenance(settings, request, now, catalog.Version+1)
@@ -90,6 +97,28 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 		return update, nil
 	})
 	return describeSettings(settings), err
+}
+
+// planFaults returns the settings with the faults of request, if some group size tolerates those in the roster.
+func (s *Service) planFaults(ctx context.Context, catalog api.Catalog, request adminapi.MaintenanceRequest) (wire.Settings, error) {
+	faults := placement.GetFaults(catalog.Settings)
+	if request.BlockedPercent != nil {
+		if err := placement.CheckBlockedPercent(*request.BlockedPercent); err != nil {
+			return wire.Settings{}, publicapi.ErrMalformedRequest.WithDetail("%v", err)
+		}
+		faults.BlockedPercent = *request.BlockedPercent
+	}
+	if request.HasZoneLoss != nil {
+		faults.HasZoneLoss = *request.HasZoneLoss
+	}
+	node, err := s.GetNodeStatus(ctx)
+	if err != nil {
+		return wire.Settings{}, err
+	}
+	if err := placement.NewZoneSizes(catalog.Nodes).GetDimensions(node.ShardCount).CheckFaults(faults); err != nil {
+		return wire.Settings{}, adminapi.ErrRefused.WithDetail("%v", err)
+	}
+	return faults.ApplyTo(catalog.Settings), nil
 }
 
 // planMaintenance records request, which asks to rotate or to relocate. It covers every placement until now, because

@@ -101,6 +101,9 @@ func getSubjects(actor wire.Token, request any) (subjects, dependencies []string
 		if request.Pause != nil {
 			subjects = append(subjects, "pause")
 		}
+		if request.SetsFaults() {
+			subjects = append(subjects, "faults")
+		}
 	case adminapi.ShardSelection:
 		subjects = formatSubjects("divergence", request.Shards...)
 	case adminapi.ShardRestore:

@@ -9,6 +9,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -61,6 +62,8 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 		ClusterID:          hex.EncodeToString(node.ClusterID[:]),
 		NodeCount:          len(node.Nodes),
 		InactiveNodeCount:  len(node.Nodes) - countActiveNodes(node.Nodes, nil),
+		LargestZoneSize:    placement.NewZoneSizes(node.Nodes).GetDimensions(node.ShardCount).LargestZoneSize,
+		Faults:             node.Faults,
 		ShardCount:         node.ShardCount,
 		ActiveFormat:       node.Formats.Active,
 		AbsentNodes:        node.AbsentNodes,

@@ -194,6 +194,16 @@ func TestGenesisRoundTripsAndIsNeverOverwritten(t *testing.T) {
 	requireEqual(t, expected, actual)
 }
 
+func TestGenesisKeepsTheToleratedFaults(t *testing.T) {
+	expected := newTestGenesis(t)
+	expected.Settings.BlockedPercent, expected.Settings.ToleratesZoneLoss = 15, true
+	content, err := FormatGenesis(expected)
+	requireNoError(t, err)
+	actual, err := ParseGenesis("cluster.yaml", content)
+	requireNoError(t, err)
+	requireEqual(t, expected, actual)
+}
+
 func TestWriteGenesisRefusesToDropFields(t *testing.T) {
 	for name, modify := range map[string]func(*wire.Genesis){
 		"token prefix": func(genesis *wire.Genesis) { genesis.Tokens[0].Prefix = "a" },

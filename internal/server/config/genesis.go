@@ -11,6 +11,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -45,7 +46,7 @@ func ParseGenesis(path string, content []byte) (wire.Genesis, error) {
 		return wire.Genesis{}, err
 	}
 	fields := file.readMapping(file.root, "format_version", "cluster_id", "created_at", "shard_count", "epoch",
-		"relocation_period", "tokens", "nodes", "later_roster", "first_version", "initial_format")
+		"relocation_period", "tokens", "nodes", "later_roster", "first_version", "initial_format", "blocked_percent", "zone_loss")
 	if version := fields.fields["format_version"]; version != nil && version.Value != strconv.Itoa(clusterFileVersion) {
 		// The other errors would only be differences between the formats.
 		return wire.Genesis{}, fmt.Errorf("%s:%d: format_version is %q, but this program reads only version %d: upgrade shiftkv",
@@ -67,6 +68,10 @@ func ParseGenesis(path string, content []byte) (wire.Genesis, error) {
 	}
 	genesis.FirstVersion = wire.Version(readOptional(fields, "first_version", parseVersion, 0))
 	genesis.Settings.Format = wire.Format(readOptional(fields, "initial_format", newIntegerParser(wire.FirstRollingFormat+1, wire.FormatNoticeTag-1), 0))
+	genesis.Settings = placement.Faults{
+		BlockedPercent: readOptional(fields, "blocked_percent", newIntegerParser(placement.DefaultBlockedPercent, placement.MaxBlockedPercent), 0),
+		HasZoneLoss:    readOptional(fields, "zone_loss", parseBoolean, false),
+	}.ApplyTo(genesis.Settings)
 	genesis.LaterNodes, genesis.LaterVersion = readLaterRoster(file, fields.fields["later_roster"])
 	return genesis, file.getError()
 }
@@ -100,15 +105,17 @@ type encodedToken struct {
 }
 
 type encodedGenesis struct {
-	FormatVersion    int            `yaml:"format_version"`
-	ClusterID        string         `yaml:"cluster_id"`
-	CreatedAt        string         `yaml:"created_at"`
-	FirstVersion     uint64         `yaml:"first_version,omitempty"`
-	InitialFormat    wire.Format    `yaml:"initial_format,omitempty"`
-	ShardCount       int            `yaml:"shard_count"`
-	Epoch            string         `yaml:"epoch"`
-	RelocationPeriod string         `yaml:"relocation_period"`
-	Tokens           []encodedToken `yaml:"tokens"`
+	FormatVersion     int            `yaml:"format_version"`
+	ClusterID         string         `yaml:"cluster_id"`
+	CreatedAt         string         `yaml:"created_at"`
+	FirstVersion      uint64         `yaml:"first_version,omitempty"`
+	InitialFormat     wire.Format    `yaml:"initial_format,omitempty"`
+	ShardCount        int            `yaml:"shard_count"`
+	Epoch             string         `yaml:"epoch"`
+	RelocationPeriod  string         `yaml:"relocation_period"`
+	BlockedPercent    uint8          `yaml:"blocked_percent,omitempty"`
+	ToleratesZoneLoss bool           `yaml:"zone_loss,omitempty"`
+	Tokens            []encodedToken `yaml:"tokens"`
 }
 
 // WriteGenesis creates a cluster file. It fails if path exists.
@@ -133,18 +140,20 @@ func FormatGenesis(genesis wire.Genesis) ([]byte, error) {
 // formatConstantPart returns the start of a cluster file, which is all but its later roster.
 func formatConstantPart(genesis wire.Genesis) ([]byte, error) {
 	settings := genesis.Settings
-	if settings != (wire.Settings{EpochDuration: settings.EpochDuration, RelocationPeriod: settings.RelocationPeriod, Format: settings.Format}) {
-		return nil, errors.New("a cluster file has no settings other than the epoch, the relocation period and the format")
+	if settings != placement.GetFaults(settings).ApplyTo(wire.Settings{EpochDuration: settings.EpochDuration, RelocationPeriod: settings.RelocationPeriod, Format: settings.Format}) {
+		return nil, errors.New("a cluster file has no settings other than the epoch, the relocation period, the format and the tolerated faults")
 	}
 	encoded := encodedGenesis{
-		FormatVersion:    clusterFileVersion,
-		ClusterID:        hex.EncodeToString(genesis.ClusterID[:]),
-		CreatedAt:        formatTimestamp(genesis.CreatedAt),
-		FirstVersion:     uint64(genesis.FirstVersion),
-		InitialFormat:    settings.Format,
-		ShardCount:       genesis.ShardCount,
-		Epoch:            settings.EpochDuration.String(),
-		RelocationPeriod: settings.RelocationPeriod.String(),
+		FormatVersion:     clusterFileVersion,
+		ClusterID:         hex.EncodeToString(genesis.ClusterID[:]),
+		CreatedAt:         formatTimestamp(genesis.CreatedAt),
+		FirstVersion:      uint64(genesis.FirstVersion),
+		InitialFormat:     settings.Format,
+		ShardCount:        genesis.ShardCount,
+		Epoch:             settings.EpochDuration.String(),
+		RelocationPeriod:  settings.RelocationPeriod.String(),
+		BlockedPercent:    settings.BlockedPercent,
+		ToleratesZoneLoss: settings.ToleratesZoneLoss,
 	}
 	for _, token := range genesis.Tokens {
 		if token != (wire.Token{Hash: token.Hash, Roles: token.Roles, Holder: token.Holder, CreatedAt: token.CreatedAt}) {

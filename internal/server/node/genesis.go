@@ -21,6 +21,7 @@ type GenesisOptions struct {
 	EpochDuration    time.Duration
 	RelocationPeriod time.Duration
 	ShardCount       int
+	Faults           placement.Faults
 }
 
 // NewGenesis creates a cluster under a random ID. Each node's ID is its index in roster. token is the secret
@@ -49,7 +50,9 @@ func NewGenesis(roster []config.RosterEntry, options GenesisOptions) (genesis wi
 	for index, entry := range roster {
 		genesis.Nodes = append(genesis.Nodes, entry.ToNode(wire.NodeID(index)))
 	}
-	return genesis, token, config.CheckAddressFamily(genesis.Nodes)
+	genesis.Settings = options.Faults.ApplyTo(genesis.Settings)
+	dimensions := placement.NewZoneSizes(genesis.Nodes).GetDimensions(genesis.ShardCount)
+	return genesis, token, cmp.Or(config.CheckAddressFamily(genesis.Nodes), dimensions.CheckFaults(options.Faults))
 }
 
 // Validate checks the options for a cluster of nodeCount nodes.

@@ -97,9 +97,9 @@ func CheckReachableCopies(status adminapi.ClusterStatus) error {
 }
 
 // checkUnreachableShare is CheckReachableCopies for a node change, which must remain possible during an attack. It
-// accepts up to placement.DownShare of unreachable nodes, and exactly half of the copies.
+// accepts as many unreachable nodes as the tolerated faults have, and exactly half of the copies.
 func checkUnreachableShare(status adminapi.ClusterStatus) error {
-	if float64(countUnreachableHolders(status)) <= placement.DownShare*float64(status.GetActiveNodeCount()) || 2*getMinReachableCopyCount(status) >= status.GetCopyCount() {
+	if float64(countUnreachableHolders(status)) <= status.Faults.GetDownShare()*float64(status.GetActiveNodeCount()) || 2*getMinReachableCopyCount(status) >= status.GetCopyCount() {
 		return nil
 	}
 	return CheckReachableCopies(status)

@@ -45,7 +45,9 @@ func checkDownShare(nodes []nodeState, ids []wire.NodeID) error {
 			downCount++
 		}
 	}
-	if limit := int(math.Ceil(float64(activeCount) * placement.DownShare)); stopsRunningNode && downCount > limit {
+	// A planned stop must not use up the further tolerance that an administrator has reserved for an attack.
+	limit := int(math.Ceil(float64(activeCount) * placement.Faults{}.GetDownShare()))
+	if stopsRunningNode && downCount > limit {
 		return fmt.Errorf(`%d of %d nodes would be down, and the limit is %d: see "shiftkv node list" and "shiftkv status"`, downCount, activeCount, limit)
 	}
 	return nil

@@ -35,7 +35,12 @@ func checkRemainingNodeCount(status adminapi.ClusterStatus, ids []wire.NodeID) e
 	})
 	usableCount := len(status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.IsReachable })) - len(blockedIDs)
 	// The group size for one shard is exact below 64 nodes, and a lower bound above.
-	switch requiredCount := max(placement.GetMajority(nodeCount), placement.GetMinGroupSize(placement.GetGroupSize(nodeCount, 1))); {
+	var remaining []wire.Node
+	for _, node := range status.NodeHealth {
+		remaining = append(remaining, wire.Node{Zone: node.Zone})
+	}
+	groupSize := placement.NewZoneSizes(remaining).GetDimensions(1).GetGroupSize(status.Faults)
+	switch requiredCount := max(placement.GetMajority(nodeCount), placement.GetMinGroupSize(groupSize)); {
 	case usableCount >= requiredCount:
 		return nil
 	case len(blockedIDs) > 0:
