@@ -155,6 +155,9 @@ func createGenesis(config Config, createdAt wire.Timestamp) wire.Genesis {
 			{Hash: sha256.Sum256([]byte("simulator")), Roles: wire.AllRoles, Holder: "simulator", CreatedAt: createdAt},
 		},
 	}
+	if PreviousFormat > wire.FirstRollingFormat {
+		genesis.Settings.Format = max(genesis.Settings.Format, PreviousFormat)
+	}
 	binary.BigEndian.PutUint64(genesis.ClusterID[:], config.Seed)
 	genesis.ClusterID[len(genesis.ClusterID)-1] = 1
 	for index := range config.NodeCount {

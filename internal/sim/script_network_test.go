@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
 
@@ -73,6 +74,7 @@ func (f *fixture) waitForMessage(description string, active *rule) message {
 // deliver passes messages to their receivers, regardless of rules and partitions.
 func (f *fixture) deliver(messages ...message) {
 	for _, delivered := range messages {
+		delivered.Format = max(delivered.Format, sim.PreviousFormat)
 		f.deliverPayload(delivered.from, delivered.to, wire.EncodeMessage(delivered.Envelope))
 	}
 }

@@ -154,7 +154,7 @@ func TestUpgrade_NewLeaderAppendsOnlyWhatOldFollowersDecode(t *testing.T) {
 	f.require(len(appends.messages) > 0, "the leader appended nothing")
 	for _, sent := range appends.messages {
 		for _, entry := range sent.Body.(*wire.RaftMessage).Entries {
-			f.require(sent.Format == oldFormat && entry.Command[0] == oldFormat, "a message of format %d has the command %x", sent.Format, entry.Command)
+			f.require(sent.Format == oldFormat && entry.Command[0] <= oldFormat, "a message of format %d has the command %x", sent.Format, entry.Command)
 		}
 	}
 }

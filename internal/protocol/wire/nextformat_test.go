@@ -25,7 +25,7 @@ func TestMessageMustNotUseALaterFormatThanItsOwn(t *testing.T) {
 }
 
 func TestCommandsAndDiskRecordsNameTheFormatThatTheyUse(t *testing.T) {
-	for value, expected := range []byte{ReleaseFormat, FormatVersion} {
+	for value, expected := range []byte{FirstRollingFormat, FormatVersion} {
 		command := EncodeCommand(&Command{Body: &Write{NextFormatWrite: NextFormatWrite{ProposedAt: Timestamp(value)}}})
 		record := EncodeDiskRecord(&State{Metadata: ShardMetadata{NextFormatMetadata: NextFormatMetadata{WriteCount: uint64(value)}}})
 		if _, err := DecodeCommand(command); err != nil || command[0] != expected || record[0] != expected {
