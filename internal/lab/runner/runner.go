@@ -10,6 +10,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"os/signal"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/firewall"
 	"github.com/jorvik-press/shiftkv/internal/lab/flood"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/labnode"
 	"github.com/jorvik-press/shiftkv/internal/lab/machinespeed"
 	"github.com/jorvik-press/shiftkv/internal/lab/provision"
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
@@ -249,6 +251,8 @@ func (r *runner) startNodes(ctx context.Context) error {
 	if !timing.SleepUntil(ctx, r.StartTime) {
 		return ctx.Err()
 	}
+	// The nodes inherit this, so these signals cannot kill a process that has not installed its handlers yet.
+	signal.Ignore(labnode.SignalFreezeLayout, labnode.SignalToggleProfile)
 	r.logger.Printf("starting %d of %d nodes", len(r.localNodes), r.Scenario.NodeCount)
 	for _, node := range r.localNodes {
 		paths := []string{r.cluster.GetConfigPath(node.ID), r.Output.GetSamplePath(node.ID), r.Output.GetProfilePath(node.ID)}
