@@ -23,7 +23,11 @@ func runCall[Result any](f *fixture, via wire.NodeID, start func(api.Operations,
 
 func (f *fixture) updateCatalog(update api.CatalogUpdate) wire.Version {
 	f.t.Helper()
-	version, err := runCall(f, f.getLeader(), func(operations api.Operations, done func(wire.Version, error)) {
+	via := f.getLeader()
+	if f.GetMachine(via).LossRate > 0 {
+		via = f.ListNodes()[slices.IndexFunc(f.ListNodes(), func(node wire.NodeID) bool { return f.GetMachine(node).LossRate == 0 })]
+	}
+	version, err := runCall(f, via, func(operations api.Operations, done func(wire.Version, error)) {
 		operations.UpdateCatalog(update, done)
 	})
 	f.require(err == nil, "UpdateCatalog: %v", err)
