@@ -93,7 +93,8 @@ func (call *memberCall) startAttempt(round int) {
 			return
 		}
 	}
-	if isLate && isPaid {
+	// An impaired node is late because of its own losses, and not because the shard has moved.
+	if isLate && isPaid && !c.endpoint.IsImpaired() {
 		c.directory.Refresh()
 	}
 	member := call.selectMember(group)

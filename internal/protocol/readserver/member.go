@@ -50,7 +50,7 @@ func (s *Server) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 	fetch := &prefetch{key: request.Key, resolveLocation: func(location index.Location, done func(*wire.ReadReply)) {
 		s.resolveAsMember(pstore.Operation{Shard: shard, Class: caller.Class, Deadline: caller.GetDeadline(resolveTimeout), Trace: caller.Trace}, location, request, done)
 	}}
-	s.passBarrier(caller, request.Group, tstore.Reader{Key: hash, Prefetch: fetch.start}, func(state *index.State, stopNotice func()) {
+	s.passBarrier(caller, request.Group, request.Weight, tstore.Reader{Key: hash, Prefetch: fetch.start}, func(state *index.State, stopNotice func()) {
 		fetch.finish(state, func(reply *wire.ReadReply) {
 			stopNotice()
 			if reply == nil {
@@ -71,7 +71,7 @@ func (s *Server) handleLocate(caller rpc.Caller, request *wire.LocateRequest) {
 	}
 	caller.Trace = s.endpoint.NewTrace(s.endpoint.Clock.Now())
 	reply := &wire.LocateReply{IsHot: s.countDemand(shard, request.Weight*uint32(request.SlotWidth))}
-	s.passBarrier(caller, request.Group, tstore.Reader{NeedsAllKeys: true, SlotWidth: request.SlotWidth}, func(state *index.State, stopNotice func()) {
+	s.passBarrier(caller, request.Group, request.Weight, tstore.Reader{NeedsAllKeys: true, SlotWidth: request.SlotWidth}, func(state *index.State, stopNotice func()) {
 		stopNotice()
 		reply.Keys = state.LocateKeys(request.Keys)
 		for _, requested := range request.Ranges {
@@ -103,13 +103,14 @@ func (s *Server) locateRange(state *index.State, request wire.RangeRequest) *wir
 }
 
 // passBarrier passes answer the state after a barrier for reader, or refuses the request of caller. Unless answer calls
-// stopNotice within memberNoticeDelay of the request, caller learns what it waits for.
-func (s *Server) passBarrier(caller rpc.Caller, group wire.GroupAddress, reader tstore.Reader, answer func(state *index.State, stopNotice func())) {
+// stopNotice within memberNoticeDelay of the request, caller learns what it waits for. A stalled group attracts many hedges,
+// which have no weight, so only first attempts learn of its barriers.
+func (s *Server) passBarrier(caller rpc.Caller, group wire.GroupAddress, weight uint32, reader tstore.Reader, answer func(state *index.State, stopNotice func())) {
 	hasPassed := false
 	notice := s.endpoint.Clock.RunAfter(memberNoticeDelay, func() {
 		if hasPassed {
 			caller.ReportWait(caller.Trace.ExplainWait())
-		} else {
+		} else if weight > 0 {
 			caller.ReportWait(wire.WaitBarrier)
 		}
 	})
@@ -117,13 +118,20 @@ func (s *Server) passBarrier(caller rpc.Caller, group wire.GroupAddress, reader 
 		caller.Trace.ChargeRemainder(wire.WaitBarrier)
 		if refusal = s.checkReadable(state, refusal); refusal != nil {
 			notice.Stop()
-			caller.Reply(refusal)
+			refuseAfterBarrier(caller, refusal)
 		} else {
 			hasPassed = true
 			answer(state, notice.Stop)
 		}
 	}
 	s.store.PassBarrier(group, reader)
+}
+
+// refuseAfterBarrier sends nothing to a caller that has given up, as nearly all have when a barrier times out.
+func refuseAfterBarrier(caller rpc.Caller, refusal *wire.Refusal) {
+	if !caller.IsExpired() {
+		caller.Reply(refusal)
+	}
 }
 
 // checkReadable takes the result of a barrier, and returns nil if state may answer reads.

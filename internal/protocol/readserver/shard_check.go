@@ -27,7 +27,7 @@ func (s *Server) answerShardCheck(caller rpc.Caller, group wire.GroupAddress) {
 	s.store.PassBarrier(group, tstore.Reader{From: caller.Node, Key: wire.HashKey(checkKey), Done: func(state *index.State, refusal *wire.Refusal) {
 		switch {
 		case refusal != nil:
-			caller.Reply(refusal)
+			refuseAfterBarrier(caller, refusal)
 		case state.IsRestoring():
 			caller.Refuse(wire.RefusalUnavailable)
 		default:

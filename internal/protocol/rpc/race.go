@@ -152,11 +152,11 @@ func (r *Race) allowsRepeat() bool {
 
 // AllowsFurtherAttempt reports whether the current round may add one to its attemptCount attempts. A round has one more for
 // each wideningInterval that the race has lasted, so long rounds do not reduce the attempts before the deadline.
-// Attempts that would join a common queue, or exceed the repeat budget, are not added.
+// None is added if it would join a common queue or exceed the repeat budget, or if this node loses the replies itself.
 func (r *Race) AllowsFurtherAttempt(attemptCount int) bool {
 	elapsed := r.endpoint.Clock.Now() - r.startedAt - time.Duration(r.roundCount-1)*2*r.endpoint.RoundTrip.GetTypicalDistance()
 	isDue := attemptCount < maxRoundWidth && elapsed >= time.Duration(attemptCount)*wideningInterval
-	return isDue && r.IsRunning() && r.Latency != nil && r.endpoint.GetBackoff() == 0 && r.allowsRepeat()
+	return isDue && r.IsRunning() && r.Latency != nil && r.endpoint.GetBackoff() == 0 && !r.endpoint.IsImpaired() && r.allowsRepeat()
 }
 
 // TryRepeat charges the repeat budget for the restart of a whole operation, if its balance allows that.

@@ -30,9 +30,11 @@ const (
 	maxBusyInterval     = groupclient.SlotDuration * 35 / 100
 	// Below busySlotReaderCount readers in a slot, the interval falls in proportion. A few clients that each wait for their
 	// previous read gain nothing from a longer one.
-	busySlotReaderCount = 70
+	busySlotReaderCount = 50
 	// A barrier that readersPerPeer readers for each of its peers share is cheap, so it need not wait for more.
 	readersPerPeer = 4
+	// maxRunningBusyBarriers cover most of a slot. If none of them has a majority yet, further ones would only add retries.
+	maxRunningBusyBarriers = 3
 )
 
 // readerRateEstimator counts the readers of this member's slots. Those are seconds apart, and between them come a few
@@ -87,7 +89,7 @@ func (q *readQueue) paceBarriers(reader Reader) {
 	interval = min(interval*time.Duration(max(1, reader.SlotWidth)), maxWideSlotBarrierInterval)
 	// A read across sites has no time to spare.
 	if sharingInterval := getSharingInterval(q.readerRate.peakCount, peerCount); distance == 0 && sharingInterval > minBarrierInterval {
-		batcher.IdleDelay = sharingInterval
+		batcher.IdleDelay, batcher.MaxRunning = sharingInterval, min(batcher.MaxRunning, maxRunningBusyBarriers)
 	}
 	// Queues in the network lengthen the interval, so that congestion lowers the cost of a read. A mean of up to twice
 	// the base comes from unequal distances.

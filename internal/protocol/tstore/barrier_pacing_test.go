@@ -8,7 +8,7 @@ import (
 func TestOnlyABusySlotLengthensTheBarrierInterval(t *testing.T) {
 	const peerCount = 21
 	for slotReaderCount, expected := range map[int]time.Duration{
-		7: 3500 * time.Microsecond, busySlotReaderCount: maxBusyInterval, 200: maxBusyInterval, 2100: 4 * time.Millisecond,
+		5: 3500 * time.Microsecond, busySlotReaderCount: maxBusyInterval, 200: maxBusyInterval, 2100: 4 * time.Millisecond,
 	} {
 		if interval := getSharingInterval(slotReaderCount, peerCount); interval != expected {
 			t.Errorf("getSharingInterval(%d, %d) = %v, expected %v", slotReaderCount, peerCount, interval, expected)
