@@ -36,3 +36,15 @@ func (c *Cluster) ReplaceNodeAtAddress(via, id wire.NodeID, checkedVersion wire.
 	_, err := callAdmin(c, via, (*admin.Service).AddNodes, request)
 	return err
 }
+
+// ApproveStopBatch does what "node ok-to-stop --batch --wait" does in one poll, on node via. It must be called in a synctest
+// bubble. Unlike admin.Service.CheckStop, it keeps the order of candidates, so that a seed replays.
+func (c *Cluster) ApproveStopBatch(via wire.NodeID, candidates []wire.NodeID) (adminapi.StopVerdict, error) {
+	verdict, err := callAdmin(c, via, (*admin.Service).EvaluateStop, adminapi.StopCheck{IDs: candidates, SelectsBatch: true})
+	if err != nil || verdict.Obstacle != "" {
+		return verdict, err
+	}
+	request := adminapi.StopReservationRequest{IDs: verdict.IDs, CheckedVersion: verdict.StopVersion, DurationMilliseconds: time.Minute.Milliseconds()}
+	_, err = callAdmin(c, via, (*admin.Service).ReserveStops, request)
+	return verdict, err
+}

@@ -76,6 +76,9 @@ func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Comm
 				}
 				if hasNewLeader || current.Group != descriptor.Group || reply.Reason == wire.RefusalRecovering {
 					race.FollowRedirect()
+				} else if hasSteppedDown := reply.Reason == wire.RefusalNotLeader && reply.Leader == nil; hasSteppedDown {
+					// That member holds the next attempt until the election has ended.
+					race.Retry()
 				}
 			}
 		})

@@ -66,11 +66,11 @@ func (e *Endpoint) recordLoss(request *call) {
 	}
 }
 
-// IsSuspected reports whether peer, or its whole zone, has recently left requests unanswered.
+// IsSuspected reports whether peer, or its whole zone, has recently left requests unanswered, or whether peer is stopping.
 func (e *Endpoint) IsSuspected(peer wire.NodeID) bool {
 	now := e.Clock.Now()
 	e.expireCalls(now)
-	return e.detector.IsSuspected(peer, now) || e.isInSilentZone(peer, now)
+	return e.detector.IsSuspected(peer, now) || e.isInSilentZone(peer, now) || e.IsStopping(peer)
 }
 
 // OrderCandidates returns a copy of nodes that starts at index first and wraps, with suspected nodes last.
@@ -94,7 +94,7 @@ func (e *Endpoint) orderSuspectsLast(nodes []wire.NodeID, first int, isSuspect f
 		switch {
 		case e.isInSilentZone(node, now):
 			inSilentZone = append(inSilentZone, node)
-		case isSuspect(node, now):
+		case isSuspect(node, now), e.IsStopping(node):
 			suspected = append(suspected, node)
 		default:
 			ordered = append(ordered, node)

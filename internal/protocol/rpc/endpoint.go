@@ -27,6 +27,7 @@ type Endpoint struct {
 	calls         map[uint64]*call
 	nextRequestID uint64
 	detector      detector
+	stoppingPeers stoppingPeers
 	health        selfHealth
 	prober        distanceProber
 	repeats       hedging.Limiter
@@ -57,13 +58,14 @@ type call struct {
 // NewEndpoint draws a new incarnation for node self.
 func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 	e := &Endpoint{
-		Env:         environment,
-		Tracker:     clustertime.NewTracker(environment),
-		Self:        self,
-		Incarnation: wire.Incarnation(environment.Random.Uint64() | 1),
-		RoundTrip:   newRoundTrips(self),
-		handlers:    map[reflect.Type]func(Caller, wire.Value){},
-		calls:       map[uint64]*call{},
+		Env:           environment,
+		Tracker:       clustertime.NewTracker(environment),
+		Self:          self,
+		Incarnation:   wire.Incarnation(environment.Random.Uint64() | 1),
+		RoundTrip:     newRoundTrips(self),
+		handlers:      map[reflect.Type]func(Caller, wire.Value){},
+		stoppingPeers: stoppingPeers{},
+		calls:         map[uint64]*call{},
 		// A random origin keeps a reply to an earlier incarnation from matching a request of this one.
 		nextRequestID: environment.Random.Uint64()>>1 + 1,
 		repeats:       hedging.Limiter{PerCall: repeatsPerCall, PerSecond: repeatsPerSecond, Capacity: maxRepeatBalance, Balance: maxRepeatBalance},
@@ -72,6 +74,7 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 	}
 	e.deferredSync.Disk, e.Disk = environment.Disk, &e.deferredSync
 	Handle(e, e.handleWaitNotice)
+	Handle(e, e.handleStopNotice)
 	Handle(e, func(caller Caller, request *wire.PingRequest) {
 		if len(request.Padding) == 1 {
 			e.Network.ProbeStream(caller.Node, func() { caller.Reply(request) })
@@ -141,6 +144,7 @@ func (e *Endpoint) SendEnvelope(to wire.NodeID, envelope wire.Envelope) {
 
 // HandleMessage counts and dispatches a message from a peer.
 func (e *Endpoint) HandleMessage(from wire.NodeID, payload []byte) {
+	e.recordReturn(from)
 	if e.formats.isCurrent(payload) || e.handleOtherFormat(from, payload) {
 		e.handlePayload(from, payload, false)
 	}

@@ -62,13 +62,13 @@ type election struct {
 	overdueTermCount int
 	termStartedAt    time.Duration
 	followsBriefTerm bool
-	// isAfterRecovery reports that a recovery has ended the last term.
+	// isAfterRecovery reports that a recovery or a transfer has ended the last term.
 	isAfterRecovery bool
 	holdUntil       time.Duration
 	nextWakeAt      time.Duration
 	// campaignedAt is the start of the last campaign since the last contact with a leader or a majority, or zero.
 	campaignedAt time.Duration
-	// isResuming is set on a leader whose term a recovery has ended, until it campaigns or another member leads.
+	// isResuming is set on the next leader of expectElection, until it campaigns or another member leads.
 	isResuming bool
 }
 
@@ -162,8 +162,8 @@ func (e *election) getCampaignTime() time.Duration {
 		return e.endpoint.Clock.Now() + idleLeaderTimeout
 	}
 	turn := e.getLeaderExpiry() + e.getTurnDelay()
-	// A flooded member would be a poor leader, so all others come first.
-	if e.endpoint.IsImpaired() {
+	// A flooded or stopping member would be a poor leader, so all others come first.
+	if e.endpoint.IsImpaired() || e.endpoint.IsStopping(e.endpoint.Self) {
 		turn += impairedCampaignDelay
 	}
 	if isFirstLeader := e.raft.term == 0 && e.selfIndex == 0; isFirstLeader || e.isResuming {
@@ -172,13 +172,13 @@ func (e *election) getCampaignTime() time.Duration {
 	return max(turn, e.holdUntil)
 }
 
-// expectElection must be called when a recovery has ended the term of a leader. That leader has not failed, so it
-// campaigns at once. The others follow after the stall timeout.
-func (e *election) expectElection(wasLeader bool) {
+// expectElection must be called when a recovery or a transfer has ended the term of a leader. After a recovery, that leader
+// is the next one, because it has not failed. The next leader campaigns at once, and the others after the stall timeout.
+func (e *election) expectElection(isNextLeader bool) {
 	e.stallAt, e.isAfterRecovery = 0, true
 	e.expectCommit(0)
-	if wasLeader {
-		// The other members ignore a pre-vote that overtakes their Raise.
+	if isNextLeader {
+		// The other members ignore a pre-vote that overtakes the end of that term.
 		e.isResuming, e.holdUntil = true, e.endpoint.Clock.Now()+e.endpoint.RoundTrip.GetTimeout()
 	}
 }

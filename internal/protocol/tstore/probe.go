@@ -141,7 +141,7 @@ func (p *probeServer) handleProbe(caller rpc.Caller, request *wire.ProbeRequest)
 	case !isDiskFull && p.endpoint.Disk.IsOverloaded():
 		caller.Refuse(wire.RefusalOverloaded)
 	default:
-		isUnfit := isDiskFull || p.endpoint.IsImpaired()
+		isUnfit := isDiskFull || p.endpoint.IsImpaired() || p.endpoint.IsStopping(p.endpoint.Self)
 		caller.Reply(&wire.ProbeReply{
 			Member:     wire.Member{Node: p.endpoint.Self, Incarnation: p.endpoint.Incarnation, Disk: p.endpoint.Disk.GetID()},
 			IsDiskFull: isDiskFull,

@@ -57,6 +57,15 @@ type proposalQueue struct {
 	mergedCount    int
 	timer          env.Timer
 	disksFullUntil time.Duration
+	// isPaused keeps a leader from appending, while it transfers its leadership.
+	isPaused bool
+}
+
+func (q *proposalQueue) setPaused(isPaused bool) {
+	if q.isPaused != isPaused {
+		q.isPaused = isPaused
+		q.raft.scheduleReady()
+	}
 }
 
 func (q *proposalQueue) recordFullDisks() {
@@ -125,6 +134,7 @@ func (q *proposalQueue) flushEntries() {
 	case isEmpty || !q.raft.hasLeader():
 	case !q.raft.isLeader():
 		q.refuseAll(&wire.Refusal{Reason: wire.RefusalNotLeader, Leader: &q.nodes[q.raft.getLeaderIndex()]})
+	case q.isPaused:
 	case now < q.getAppendTime():
 		q.scheduleFlush(q.getAppendTime())
 	case !q.log.isSyncing():

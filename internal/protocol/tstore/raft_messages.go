@@ -97,6 +97,8 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 		}
 	case pb.MsgHeartbeat:
 		g.raft.stepMessage(message)
+	case pb.MsgForgetLeader, pb.MsgTimeoutNow:
+		g.handleTransfer(sender, received.Term, kind == pb.MsgTimeoutNow)
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		g.stepResponse(sender, message, received)
 	case pb.MsgVote, pb.MsgPreVote, pb.MsgVoteResp, pb.MsgPreVoteResp:

@@ -121,6 +121,7 @@ var messageTypes = []Value{
 	new(WaitNotice),
 	new(NodeStepRequest),
 	new(CopySequenceRequest), new(CopySequenceReply),
+	new(StopNotice),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

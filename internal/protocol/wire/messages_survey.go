@@ -1,6 +1,9 @@
 package wire
 
-//msgp:tuple PingRequest DemandRequest Demand OverloadRequest OverloadReply
+//msgp:tuple StopNotice PingRequest DemandRequest Demand OverloadRequest OverloadReply
+
+// StopNotice says that the process of its sender is about to end. Its reply is an Acknowledgement.
+type StopNotice struct{}
 
 // PingRequest asks for an immediate Acknowledgement. One with Padding is its own reply. With
 // one byte of Padding, that reply waits until the receiver has opened a stream to the sender.

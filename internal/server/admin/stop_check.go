@@ -19,6 +19,15 @@ func (s *Service) CheckStop(ctx context.Context, actor wire.Token, check adminap
 	if check.IDs = slices.Compact(slices.Sorted(slices.Values(check.IDs))); len(check.IDs) == 0 {
 		return adminapi.StopVerdict{}, publicapi.ErrMalformedRequest.WithDetail("ids is empty")
 	}
+	if check.SelectsBatch {
+		// A batch is then independent of the placement, and an insider cannot predict it.
+		rand.Shuffle(len(check.IDs), func(first, second int) { check.IDs[first], check.IDs[second] = check.IDs[second], check.IDs[first] })
+	}
+	return s.EvaluateStop(ctx, actor, check)
+}
+
+// EvaluateStop is CheckStop for distinct IDs, of which a batch prefers the earlier ones.
+func (s *Service) EvaluateStop(ctx context.Context, actor wire.Token, check adminapi.StopCheck) (adminapi.StopVerdict, error) {
 	status, err := s.getStatusWithHealth(ctx, actor)
 	if err != nil {
 		return adminapi.StopVerdict{}, err
@@ -28,10 +37,6 @@ func (s *Service) CheckStop(ctx context.Context, actor wire.Token, check adminap
 		if _, exists := slices.BinarySearch(rosterIDs, id); !exists {
 			return adminapi.StopVerdict{}, publicapi.ErrMalformedRequest.WithDetail("the roster has no node %d", id)
 		}
-	}
-	if check.SelectsBatch {
-		// A batch is then independent of the placement, and an insider cannot predict it.
-		rand.Shuffle(len(check.IDs), func(first, second int) { check.IDs[first], check.IDs[second] = check.IDs[second], check.IDs[first] })
 	}
 	return safety.EvaluateStop(status, check), nil
 }

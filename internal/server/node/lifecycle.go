@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,13 @@ func (s *servedOperations) GetNodeStatus() api.NodeStatus {
 
 func (s *servedOperations) reportReadiness(report *wire.NodeReport) {
 	report.IsReady = s.GetNodeStatus().IsReady
+}
+
+// startHandover moves the node's work to its peers. The wait has its own timeout, because the event loop may be blocked.
+func (n *Node) startHandover() (waitForHandover func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), core.MaxStopDuration)
+	go n.loop.Run(func() { n.core.PrepareStop(cancel) })
+	return func() { <-ctx.Done() }
 }
 
 // ConfigurationError is an error in a node's configuration, key file or cluster file.

@@ -262,9 +262,9 @@ func (n *Node) GetTransportCounters() transport.Counters { return n.transport.Ge
 
 // Wait blocks until ctx ends, the store or the transport fails, or the roster proves outdated, and then stops the node.
 // When ctx ends, the node fails /readyz but serves for its shutdown delay, the requests in progress then get
-// DrainTimeout, and the result is nil. Wait must be called exactly once.
+// DrainTimeout while its peers take over its work, and the result is nil. Wait must be called exactly once.
 func (n *Node) Wait(ctx context.Context) error {
-	drainTimeout := DrainTimeout
+	drainTimeout, waitForHandover := DrainTimeout, func() {}
 	var failure error
 	select {
 	case failure = <-n.outdatedRoster:
@@ -275,6 +275,7 @@ func (n *Node) Wait(ctx context.Context) error {
 		n.logger.Info("node is stopping")
 		n.served.isStopping.Store(true)
 		time.Sleep(n.shutdownDelay)
+		waitForHandover = n.startHandover()
 	case <-n.store.Failed():
 		drainTimeout = 0
 	}
@@ -284,6 +285,7 @@ func (n *Node) Wait(ctx context.Context) error {
 	if err := n.server.Shutdown(drainContext); err != nil && drainTimeout > 0 {
 		n.logger.Warn("requests were still in progress when the node stopped", "error", err)
 	}
+	waitForHandover()
 	return cmp.Or(n.closeComponents(), failure)
 }
 
