@@ -21,6 +21,8 @@ import (
 const (
 	// importShardParallelism bounds the shards that one request imports into at a time.
 	importShardParallelism = 4
+	// importPageParallelism bounds the pages of one shard that a request rewrites at a time.
+	importPageParallelism = 8
 	// maxSwapEntries bounds the keys of one swap, and so the size of its log entry.
 	maxSwapEntries = 4096
 	// importValueParallelism lets the values of a request reach each holder together, so that they share a sync. The
@@ -32,7 +34,7 @@ const (
 	importStepTimeout = 10 * time.Second
 )
 
-// shardImport imports one shard's entries in key order, with one swap for each page that they fall in.
+// shardImport imports a sorted run of one shard's entries, with one swap for each page that they fall in.
 // A swap is rejected if the page or any of its keys changed after the view, so each one is atomic at its
 // commit, and safe beside live writes.
 type shardImport struct {
@@ -43,9 +45,36 @@ type shardImport struct {
 	// swapLimit is the number of entries to try in the next swap. A rejection halves it.
 	swapLimit      int
 	rejectionCount int
-	authorize      func(done func(wire.Version, error))
+	authorize      func(isRetry bool, done func(wire.Version, error))
 	result         *api.ImportResult
-	done           func(error)
+	tasks          *importTasks
+}
+
+// importTasks joins the instances of shardImport for one shard, whose entries are in different pages.
+type importTasks struct {
+	runningCount int
+	firstError   error
+	done         func(error)
+}
+
+func (t *shardImport) finish(err error) {
+	tasks := t.tasks
+	tasks.firstError = cmp.Or(tasks.firstError, err)
+	if tasks.runningCount--; tasks.runningCount == 0 {
+		tasks.done(tasks.firstError)
+	}
+}
+
+// splitAt passes the entries from the key end on to another task, so that their swaps need not wait for this one's.
+func (t *shardImport) splitAt(end string) {
+	count, _ := slices.BinarySearchFunc(t.entries, end, func(entry importEntry, key string) int { return strings.Compare(entry.Key, key) })
+	if count == 0 || count == len(t.entries) || t.tasks.runningCount >= importPageParallelism {
+		return
+	}
+	later := *t
+	t.entries, later.entries, later.swapLimit, later.rejectionCount = t.entries[:count], t.entries[count:], maxSwapEntries, 0
+	t.tasks.runningCount++
+	later.importNextPage()
 }
 
 type importEntry struct {
@@ -106,10 +135,10 @@ func (m *Maintainer) importEntries(request api.ImportRequest, authorize func(isR
 		entries := byShard[shards[position]]
 		slices.SortStableFunc(entries, func(first, second importEntry) int { return strings.Compare(first.Key, second.Key) })
 		task := &shardImport{
-			maintainer: m, shard: shards[position], request: &request, swapLimit: maxSwapEntries, result: &result, done: done,
+			maintainer: m, shard: shards[position], request: &request, swapLimit: maxSwapEntries, result: &result,
+			authorize: authorize, tasks: &importTasks{runningCount: 1, done: done},
 			entries: slices.CompactFunc(entries, func(first, second importEntry) bool { return first.Key == second.Key }),
 		}
-		task.authorize = func(done func(wire.Version, error)) { authorize(task.rejectionCount > 0, done) }
 		task.cancelAttempts(request.CancelIDs)
 	}, func(err error) { done(result, err) })
 }
@@ -130,7 +159,7 @@ func (t *shardImport) cancelAttempts(ids []wire.WriteID) {
 	request := api.ImportRunRequest{Shards: []wire.ShardID{t.shard}, Command: command, TokenHash: t.request.TokenHash}
 	t.maintainer.commitImportCommand(request, func(result api.ImportRunResult, err error) {
 		if err != nil {
-			t.done(err)
+			t.finish(err)
 			return
 		}
 		t.result.CreatedCount += result.Counts.CreatedCount
@@ -140,18 +169,18 @@ func (t *shardImport) cancelAttempts(ids []wire.WriteID) {
 }
 
 func (t *shardImport) importNextPage() {
-	if len(t.entries) == 0 {
-		t.done(nil)
+	if len(t.entries) == 0 || t.tasks.firstError != nil {
+		t.finish(nil)
 		return
 	}
-	t.authorize(func(catalogVersion wire.Version, err error) {
+	t.authorize(t.rejectionCount > 0, func(catalogVersion wire.Version, err error) {
 		if err != nil {
-			t.done(err)
+			t.finish(err)
 			return
 		}
 		t.loadPage(func(r *rewrite, entries []importEntry, err error) {
 			if err != nil {
-				t.done(err)
+				t.finish(err)
 				return
 			}
 			r.swap.CatalogVersion, r.swap.ImportID, r.parallelism = catalogVersion, t.request.ID, importParallelism
@@ -176,6 +205,7 @@ func (t *shardImport) loadPage(done func(*rewrite, []importEntry, error)) {
 			done(nil, nil, err)
 			return
 		}
+		t.splitAt(view.End)
 		count := 1
 		for count < min(t.swapLimit, len(t.entries)) && (view.End == "" || t.entries[count].Key < view.End) {
 			count++
@@ -321,9 +351,9 @@ func (t *shardImport) finishSwap(entryCount int, counts api.ImportResult, err er
 		t.entries, t.rejectionCount, t.swapLimit = t.entries[entryCount:], 0, maxSwapEntries
 		t.importNextPage()
 	case !errors.Is(err, errSwapRejected):
-		t.done(err)
+		t.finish(err)
 	case t.rejectionCount == maxSwapRejections:
-		t.done(api.ErrUnavailable)
+		t.finish(api.ErrUnavailable)
 	default:
 		t.rejectionCount++
 		t.swapLimit = max(1, entryCount/2)
