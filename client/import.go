@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -19,6 +20,9 @@ import (
 
 // maxBatchSize is the default body limit of nginx, and also the size of the largest value.
 const maxBatchSize = 1 << 20
+
+// maxSortedSize bounds the consecutive entries that Import sorts, and so the progress that an error can hide.
+const maxSortedSize = 32 * maxBatchSize
 
 // Entry is one key and its value.
 type Entry = entrycodec.Entry
@@ -56,8 +60,8 @@ type ImportResult struct {
 // Without options.Run, no request takes effect after the call returns, unless the error is ErrImportUnsettled.
 // For that, a call may last ImportCleanupTimeout longer than ctx.
 //
-// Every index page that a request touches is rewritten. For speed, pass consecutive keys of one shard (see
-// Sharding.GetShard) in ascending order, and run one call at a time for each shard, for many shards at once.
+// Every index page that a request touches is rewritten, so Import sorts up to 32 MiB at a time. For more speed, pass consecutive
+// keys of one shard (see Sharding.GetShard) in ascending order, and run one call at a time for each shard, for many shards at once.
 func (client *Client) Import(ctx context.Context, entries []Entry, options ImportOptions) (ImportResult, error) {
 	for index, entry := range entries {
 		if err := entry.Validate(); err != nil {
@@ -77,16 +81,46 @@ func (client *Client) Import(ctx context.Context, entries []Entry, options Impor
 func (client *Client) sendEntries(ctx context.Context, entries []Entry, options ImportOptions) (ImportResult, error) {
 	var total ImportResult
 	for total.ProcessedCount < len(entries) {
-		remaining := entries[total.ProcessedCount:]
-		entryCount, _ := measureBatch(remaining, maxBatchSize)
-		batch := &importBatch{entries: remaining[:entryCount], options: options, total: &total}
-		for len(batch.entries) > 0 {
-			if err := batch.sendRemainder(ctx, client); err != nil {
-				return total, err
-			}
+		run, isReordered := sortLeadingEntries(entries[total.ProcessedCount:])
+		updated := total
+		err := client.sendInOrder(ctx, run, options, &updated)
+		// The completed part of a reordered run is not a prefix of entries.
+		if err == nil || !isReordered {
+			total = updated
+		}
+		if err != nil {
+			return total, err
 		}
 	}
 	return total, nil
+}
+
+// sortLeadingEntries returns up to maxSortedSize bytes of entries, in the order of their keys unless they fit into one request.
+func sortLeadingEntries(entries []Entry) (run []Entry, isReordered bool) {
+	count := 0
+	for size := 0; count < len(entries) && size < maxSortedSize; count++ {
+		size += entries[count].GetSize()
+	}
+	run = entries[:count]
+	compareKeys := func(first, second Entry) int { return strings.Compare(first.Key, second.Key) }
+	if batchCount, _ := measureBatch(run, maxBatchSize); batchCount == count || slices.IsSortedFunc(run, compareKeys) {
+		return run, false
+	}
+	return slices.SortedStableFunc(slices.Values(run), compareKeys), true
+}
+
+// sendInOrder adds the result of each request to total.
+func (client *Client) sendInOrder(ctx context.Context, entries []Entry, options ImportOptions, total *ImportResult) error {
+	for len(entries) > 0 {
+		entryCount, _ := measureBatch(entries, maxBatchSize)
+		batch := &importBatch{entries: entries[:entryCount], options: options, total: total}
+		for entries = entries[entryCount:]; len(batch.entries) > 0; {
+			if err := batch.sendRemainder(ctx, client); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // measureBatch returns the count and the size of the leading entries that fit into a request of maxSize bytes, at least one.
