@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -34,7 +35,8 @@ type serverOptions struct {
 	TLS        listener.TLSFiles
 	ValueSize  int
 	// ReadCost is the CPU time of a read on a separate event loop. Zero answers on the caller's goroutine.
-	ReadCost time.Duration
+	ReadCost      time.Duration
+	HasNoFreeSlot bool
 }
 
 func TestMain(m *testing.M) {
@@ -54,6 +56,9 @@ func runBenchmarkServer(encoded string) error {
 		return err
 	}
 	backend, result := fakebackend.New(), api.ReadResult{Version: 1, Value: make([]byte, options.ValueSize)}
+	if options.HasNoFreeSlot {
+		backend.FreeReadSlotCount = 0
+	}
 	queue := make(chan func(), apitest.MaxHeldReads)
 	backend.OnRead = func(_ api.ReadRequest, done func(api.ReadResult, error)) {
 		if options.ReadCost == 0 {
@@ -242,6 +247,30 @@ func BenchmarkOverload(b *testing.B) {
 			if len(latencies) > 0 {
 				b.ReportMetric(float64(latencies[len(latencies)*99/100].Milliseconds()), "other-p99-ms")
 			}
+		})
+	}
+}
+
+// BenchmarkRefusal compares an answer with a refusal for lack of read slots, on keep-alive connections whose clients
+// repeat at once. Run it with -benchtime 1x.
+func BenchmarkRefusal(b *testing.B) {
+	for name, isFull := range map[string]bool{"answered": false, "refused": true} {
+		b.Run(name, func(b *testing.B) {
+			url, reportUsage := startBenchmarkServer(b, serverOptions{ValueSize: 1000, HasNoFreeSlot: isFull})
+			dialer := &apitest.Client{TB: b, Address: strings.TrimPrefix(url, "http://")}
+			var readCount atomic.Int64
+			var readers sync.WaitGroup
+			endAt := time.Now().Add(3 * time.Second)
+			for range 256 {
+				connection := dialer.DialRaw()
+				readers.Go(func() {
+					for ; time.Now().Before(endAt); readCount.Add(1) {
+						connection.Write(apitest.RawGet).ReadResponse()
+					}
+				})
+			}
+			readers.Wait()
+			reportUsage(int(readCount.Load()))
 		})
 	}
 }

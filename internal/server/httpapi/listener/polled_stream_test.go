@@ -24,8 +24,10 @@ type fragmentingSocket struct {
 }
 
 func (socket fragmentingSocket) Write(buffer []byte) (totalCount int, err error) {
-	for count := 0; totalCount < len(buffer) && err == nil; totalCount += count {
+	for totalCount < len(buffer) && err == nil {
+		var count int
 		count, err = socket.Conn.Write(buffer[totalCount:min(len(buffer), totalCount+1+socket.random.IntN(400))])
+		totalCount += count
 	}
 	return totalCount, err
 }
