@@ -19,7 +19,7 @@ a `status --check` that exited with 0, and a directory that the old program then
 | An extension after each top-level value | Rejected for the same reason. |
 | Omit a new field while it is zero | Chosen. An encoding depends only on its value, so no signature changed, and equal states have equal digests in every program. |
 
-msgp has no such option for tuples. A generator of under 200 lines runs it as a library, and prints one encoder for each length of an extended type.
+msgp has no such option for tuples. A generator of about 200 lines runs it as a library, and prints one encoder for each length of an extended type.
 Those types are excluded from inlining, since a parent would otherwise encode their fields itself. Their decoders clear the later fields first, because callers reuse values.
 
 The gate is then "do not set the field", which an encoder cannot enforce. So a receiver checks, by reflection, that a message uses nothing later than its label.

@@ -18,10 +18,11 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire/sample"
 )
 
+const scriptStart wire.Timestamp = 1_700_000_000_000
+
 const (
-	scriptStart     wire.Timestamp = 1_700_000_000_000
-	scriptStepCount                = 3000
-	scriptKeyCount                 = 40
+	scriptStepCount = 3000
+	scriptKeyCount  = 40
 )
 
 func fillSample[Value any](format wire.Format) *Value {

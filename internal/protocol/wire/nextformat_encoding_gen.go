@@ -6,6 +6,10 @@ package wire
 
 import "github.com/tinylib/msgp/msgp"
 
+func isZero[Field comparable](field Field) bool { return field == *new(Field) }
+
+func setZero[Field any](field *Field) { *field = *new(Field) }
+
 // marshal18Fields omits any later fields
 func (z *ShardMetadata) marshal18Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())

@@ -137,9 +137,3 @@ func getFieldFormat(field reflect.StructField) Format {
 	}
 	return Format(format)
 }
-
-// isZero is for the generated encoders.
-func isZero[Field comparable](field Field) bool { return field == *new(Field) }
-
-// setZero is for the generated decoders.
-func setZero[Field any](field *Field) { *field = *new(Field) }
