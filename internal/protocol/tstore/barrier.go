@@ -52,9 +52,7 @@ func (q *readQueue) startBarrier(readers []Reader) {
 	q.endpoint.Counters.Barriers++
 	q.endpoint.StartRace(&b.race)
 	for _, reader := range b.readers {
-		if reader.Prefetch != nil && q.machine.hasState() {
-			reader.Prefetch(q.machine.state)
-		}
+		q.startPrefetch(&reader)
 	}
 }
 
