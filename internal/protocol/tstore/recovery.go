@@ -213,7 +213,7 @@ func (r *recovery) finishRounds(highestTerm uint64, floor wire.Position) {
 
 // runRound handles request locally first, then sends it to the others until it has a quorum.
 func (r *recovery) runRound(request *wire.RecoveryRequest, done func(*recoveryTally)) {
-	tally, stragglerDeadline := newRecoveryTally(r.membership), r.endpoint.Clock.Now()+r.config.StragglerTimeout
+	tally, stragglerDeadline := newRecoveryTally(r.membership), r.endpoint.Clock.Now()+r.config.StragglerTimeout+r.endpoint.RoundTrip.GetMaxDistance(r.nodes)
 	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: roundInterval, Deadline: r.endpoint.Clock.Now() + roundTimeout}
 	finishIfQuorum := func(waivedNodes []wire.NodeID) {
 		if tally.hasQuorum(waivedNodes) && (len(tally.missingNodes) == 0 || r.endpoint.Clock.Now() >= stragglerDeadline) {
