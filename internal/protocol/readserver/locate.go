@@ -48,7 +48,7 @@ func (r *relay) locateBatch(reads []relayedRead) {
 		call.request.NeedsSplitKeys = s.shards[r.shard].ranges.getFreshSplitKeys(s.endpoint.Clock.Now()) == nil
 		// The members' own hint for the width would arrive only after they have fallen behind.
 		if len(reads) > 1 || s.isShardHot(r.shard) {
-			call.request.SlotWidth = uint8(min(1+(s.getRelayCount()-1)/relaysPerSlotMember, s.directory.Catalog.Roster.GroupSize))
+			call.request.SlotWidth = uint8(min(1+(s.getRelayCount()-1)/(relaysPerSlotMember*s.getRelaySlowdown()), s.directory.Catalog.Roster.GroupSize))
 		}
 	}
 	for _, read := range merged {

@@ -66,7 +66,15 @@ func (s *Server) relayRead(caller rpc.Caller, request *wire.ReadRequest) {
 	}
 	s.relayedReadCount++
 	s.endpoint.Counters.RelayedReads++
-	s.getRelay(relayID{request.Group.Shard, request.Relay}).batcher.Add(relayedRead{caller: caller, request: request, arrivedAt: s.endpoint.Clock.Now()})
+	r := s.getRelay(relayID{request.Group.Shard, request.Relay})
+	if r.kind == wire.RelayForShard {
+		r.batcher.Interval = s.getShardRelayInterval()
+	}
+	r.batcher.Add(relayedRead{caller: caller, request: request, arrivedAt: s.endpoint.Clock.Now()})
+}
+
+func (s *Server) getShardRelayInterval() time.Duration {
+	return shardRelayInterval * time.Duration(s.getRelaySlowdown())
 }
 
 func (s *Server) getRelay(id relayID) *relay {
@@ -76,11 +84,8 @@ func (s *Server) getRelay(id relayID) *relay {
 	}
 	r = &relay{relayID: id, server: s}
 	r.batcher = rpc.Batcher[relayedRead]{Clock: s.endpoint.Clock, Interval: relayInterval, MaxRunning: maxRunningBatches, RunBatch: r.locateBatch}
-	switch id.kind {
-	case wire.RelayForKey:
+	if id.kind == wire.RelayForKey {
 		r.batcher.RunBatch = r.forwardBatch
-	case wire.RelayForShard:
-		r.batcher.Interval = shardRelayInterval
 	}
 	s.relays[id] = r
 	return r

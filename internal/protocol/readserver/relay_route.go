@@ -17,6 +17,7 @@ const (
 	// shardTurnDuration is how long a node is one of a shard's relays. Each turn costs the members the bytes of a range,
 	// and a longer one would load single nodes too much when the ranges are read unevenly.
 	shardTurnDuration = time.Second
+	maxRelaySlowdown  = 3
 	// laneDistance separates the lanes of one key by more nodes than a lane advances in 10 s.
 	laneDistance = 101
 	// The first sharedAttemptCount attempts of a read go to the relay of its range and to that relay's standby. Later ones
@@ -40,9 +41,16 @@ type relayRoute struct {
 	tried []wire.NodeID
 }
 
-// getRelayCount returns the share of this node's site, so that all sites together send no more batches than one would.
+// Each site has relays of its own for a hot shard. Together they must cost the members no more batches and bytes than
+// one site would. So a site's batches and turns are getRelaySlowdown times as long, and beyond maxRelaySlowdown
+// sites it has fewer relays. Fewer relays alone would make their ranges too large to cache.
+func (s *Server) getRelaySlowdown() int {
+	return min(s.endpoint.RoundTrip.GetSiteCount(), maxRelaySlowdown)
+}
+
 func (s *Server) getRelayCount() int {
-	return s.endpoint.RoundTrip.CountNear(min(len(s.directory.Catalog.Roster.Order)/nodesPerRelay, maxRelayCount))
+	count := min(len(s.directory.Catalog.Roster.Order)/nodesPerRelay, maxRelayCount)
+	return max(1, count*s.getRelaySlowdown()/s.endpoint.RoundTrip.GetSiteCount())
 }
 
 // routeByRange gives each range its own relay as the first lane. Further lanes use consecutive relays from a secret one.
@@ -61,6 +69,7 @@ func (s *Server) sendRelayedRead(operation pstore.Operation, lookup wire.ReadReq
 	latency := &s.relayLatency
 	if route.kind == wire.RelayForShard {
 		latency = &s.shardRelayLatency
+		latency.Minimum = minShardRelayHedgeDelay - shardRelayInterval + s.getShardRelayInterval()
 		lookup.NeedsSplitKeys = s.isShardHot(operation.Shard) && s.shards[operation.Shard].ranges.getFreshSplitKeys(s.endpoint.Clock.Now()) == nil
 	}
 	s.groups.CallMember(groupclient.MemberCall{
@@ -96,7 +105,7 @@ func (s *Server) listRelays(route *relayRoute, group wire.GroupID) []wire.NodeID
 	order, offsets := s.directory.Catalog.Roster.Order, rand.NewPCG(route.seed, uint64(group))
 	turnMillis := uint64(groupclient.SlotDuration.Milliseconds())
 	if route.kind == wire.RelayForShard {
-		turnMillis = uint64(shardTurnDuration.Milliseconds())
+		turnMillis = uint64(shardTurnDuration.Milliseconds()) * uint64(s.getRelaySlowdown())
 	}
 	// Each relay has a phase of its own, so that the ranges are not all fetched at once.
 	turn := (uint64(s.endpoint.GetTimestamp()) + offsets.Uint64()%turnMillis) / turnMillis

@@ -33,9 +33,9 @@ type RoundTrips struct {
 	cluster           distanceSummary
 	isSummaryOutdated bool
 	measuredCount     int
-	// nearDistance is that of IsNear, which distantShare of the roster exceeds. They are updated with the summaries.
+	// nearDistance is that of IsNear. It and siteCount are updated with the summaries.
 	nearDistance time.Duration
-	distantShare float64
+	siteCount    int
 }
 
 // distanceSummary describes the distances of a set of measured peers.
@@ -72,7 +72,7 @@ func getSiteLimit(distance time.Duration) time.Duration {
 func newRoundTrips(self wire.NodeID) RoundTrips {
 	return RoundTrips{
 		Excess: hedging.Latency{Minimum: 15 * time.Millisecond, Maximum: 250 * time.Millisecond, DeviationCount: 4},
-		self:   self, peers: map[wire.NodeID]*peerDistance{self: {isMeasured: true}}, zones: map[string]distanceSummary{},
+		self:   self, siteCount: 1, peers: map[wire.NodeID]*peerDistance{self: {isMeasured: true}}, zones: map[string]distanceSummary{},
 	}
 }
 
@@ -172,10 +172,9 @@ func (r *RoundTrips) getNearDistance(nodes []wire.NodeID) time.Duration {
 // IsNear reports whether MoveNearFirst would count peer, among the whole roster.
 func (r *RoundTrips) IsNear(peer wire.NodeID) bool { return r.IsWithin(peer, r.nearDistance) }
 
-// CountNear returns the share of nodeCount that corresponds to the nodes for which IsNear holds, and at least 1.
-func (r *RoundTrips) CountNear(nodeCount int) int {
-	return max(1, nodeCount-int(float64(nodeCount)*r.distantShare))
-}
+// GetSiteCount returns the size of the roster over the number of nodes for which IsNear holds. It is rounded, so that
+// the nodes of one site agree on it.
+func (r *RoundTrips) GetSiteCount() int { return r.siteCount }
 
 func (r *RoundTrips) findNode(id wire.NodeID) *wire.Node {
 	index := sort.Search(len(r.roster), func(index int) bool { return r.roster[index].ID >= id })
@@ -269,8 +268,9 @@ func (r *RoundTrips) updateSummaries() {
 	if r.cluster, r.isSummaryOutdated = (distanceSummary{}), false; len(all) > 0 {
 		r.cluster = summarizeDistances(all)
 	}
-	if r.nearDistance, r.distantShare = 0, 0; r.HasDistantPeer() {
+	if r.nearDistance, r.siteCount = 0, 1; r.HasDistantPeer() {
 		nodes := wire.ListNodeIDs(r.roster)
-		r.nearDistance, r.distantShare = r.getNearDistance(nodes), 1-float64(r.MoveNearFirst(nodes))/float64(len(nodes))
+		nearCount := r.MoveNearFirst(nodes)
+		r.nearDistance, r.siteCount = r.getNearDistance(nodes), (len(nodes)+nearCount/2)/nearCount
 	}
 }
