@@ -60,6 +60,7 @@ func drawReadScenario(seed uint64) scenario {
 		config.Tuning.RecentBudget *= drawElement(random, 1, 8)
 		drawn.Workload.HotRate = 0.1
 	}
+	drawn.addZones()
 	return drawn
 }
 

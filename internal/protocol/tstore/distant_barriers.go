@@ -7,11 +7,8 @@ import (
 
 // getDistantBarrierInterval returns the least interval between the barriers of a member whose nearest majority is at
 // distance. Each site runs barriers of its own, so they must be rarer than in one data center. The wait for one adds
-// a fifth of distance to the median read, less localReadLatency.
-func getDistantBarrierInterval(distance time.Duration) time.Duration {
-	const localReadLatency = 2 * time.Millisecond
-	return 2 * (distance/5 - localReadLatency)
-}
+// about a sixth of distance to the median read.
+func getDistantBarrierInterval(distance time.Duration) time.Duration { return distance / 3 }
 
 // askFirstMembers sends the first round of b, which needs count other members.
 //
