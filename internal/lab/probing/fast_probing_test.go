@@ -11,8 +11,7 @@ import (
 )
 
 func TestFastProbingStaysBelowAMajorityForOneEpoch(t *testing.T) {
-	// minGroupLifetime is 0.75 default epochs.
-	const trialTime, minGroupLifetime = 10 * time.Millisecond, 45 * time.Second
+	const trialTime = 10 * time.Millisecond
 	config := newConfig(256)
 	s := startSimulation(t, config, 1)
 	count := s.measureCoverage(&memberSearch{config: config, random: s.random, slotPeriod: math.MaxInt}, trialTime, minGroupLifetime)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -61,11 +62,16 @@ func newConfig(nodeCount int) Config {
 
 func startSimulation(t *testing.T, config Config, seed uint64) *simulation {
 	t.Helper()
-	s := &simulation{config: config, random: rand.New(rand.NewPCG(seed, 0)), isBlocked: make([]bool, config.NodeCount)}
-	s.Cluster = sim.NewCluster(sim.Config{
-		Seed: seed, NodeCount: config.NodeCount, ShardCount: 1, Tuning: core.Tuning{GroupSize: config.GroupSize},
-		Settings: wire.Settings{EpochDuration: time.Hour, RelocationPeriod: 24 * time.Hour},
-	})
+	return startSimulationOn(t, config, sim.Config{Seed: seed, Settings: wire.Settings{EpochDuration: time.Hour}})
+}
+
+// startSimulationOn takes the seed, the sites and the epoch from clusterConfig.
+func startSimulationOn(t *testing.T, config Config, clusterConfig sim.Config) *simulation {
+	t.Helper()
+	s := &simulation{config: config, random: rand.New(rand.NewPCG(clusterConfig.Seed, 0)), isBlocked: make([]bool, config.NodeCount)}
+	clusterConfig.NodeCount, clusterConfig.ShardCount, clusterConfig.Tuning = config.NodeCount, 1, core.Tuning{GroupSize: config.GroupSize}
+	clusterConfig.Settings.RelocationPeriod = 24 * time.Hour
+	s.Cluster = sim.NewCluster(clusterConfig)
 	s.RunFor(15 * time.Second)
 	s.SetLayoutFrozen(true)
 	s.RunFor(5 * time.Second)
@@ -113,19 +119,23 @@ func (s *simulation) runTrial(attacker strategy, trialTime time.Duration) {
 		interval, drawCoordinator = trialTime/(2*ReadCount), sync.OnceValue(drawCoordinator)
 	}
 	for range max(1, trialTime/SlotDuration) {
-		minLatency, remainingCount := time.Hour, ReadCount
-		for index := range ReadCount {
-			s.Schedule(time.Duration(index)*interval, func() {
-				sentAt := s.Now()
-				s.startRead(drawCoordinator(), func() {
-					minLatency = min(minLatency, s.Now()-sentAt)
-					if remainingCount--; remainingCount == 0 {
-						observeLatency(minLatency)
-					}
-				})
-			})
-		}
+		s.startObservation(interval, drawCoordinator, func(latencies []time.Duration) { observeLatency(slices.Min(latencies)) })
 		s.RunFor(min(trialTime, SlotDuration))
+	}
+}
+
+// startObservation passes done the latencies of ReadCount reads that are interval apart.
+func (s *simulation) startObservation(interval time.Duration, drawCoordinator func() wire.NodeID, done func([]time.Duration)) {
+	var latencies []time.Duration
+	for index := range ReadCount {
+		s.Schedule(time.Duration(index)*interval, func() {
+			sentAt := s.Now()
+			s.startRead(drawCoordinator(), func() {
+				if latencies = append(latencies, s.Now()-sentAt); len(latencies) == ReadCount {
+					done(latencies)
+				}
+			})
+		})
 	}
 }
 

@@ -11,6 +11,8 @@ const (
 	// members go missing, so that waits for minAgeWhenMissing.
 	unhealthyDivisor  = 6
 	minAgeWhenMissing = 10 * time.Second
+	// minAgeWhenProbed is below the time in which a probing attacker finds a majority of a group that spans sites.
+	minAgeWhenProbed = 5 * time.Second
 	// These bound rotationSchedule.epochShare.
 	minEpochShare, maxEpochShare = 0.75, 1.25
 )
@@ -23,6 +25,7 @@ type rotationSchedule struct {
 	leader     *leader
 	zones      *zoneLayout
 	zoneProber *zoneProber
+	outages    *outageSampler
 
 	// epochShare is this group's lifetime as a share of the epoch duration. It staggers rotations.
 	epochShare float64
@@ -55,6 +58,8 @@ func (s *rotationSchedule) isDue() bool {
 		return true
 	// No restarted member can recover without the zone, so every crash until the rotation costs a vote.
 	case s.zones.hasLostZone():
+		return true
+	case s.getAge() >= minAgeWhenProbed && s.outages.isProbed():
 		return true
 	case s.getAge() < minAgeWhenMissing:
 	case (restartedCount+missingCount)*unhealthyDivisor >= len(s.nodes), s.zoneProber.canEndIsolation(), s.needsLaterVoters():

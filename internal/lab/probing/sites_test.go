@@ -1,0 +1,155 @@
+package probing
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
+)
+
+const siteCount = 3
+
+var (
+	siteRoundTripFlag = flag.Duration("site-round-trip", 0, "run TestMeasureCoverageOfSites with this round trip between three sites")
+	siteBudgetFlag    = flag.Int("site-budget", 0, "nodes of each site that a trial blocks, or 0 for a tenth")
+	lossRateFlag      = flag.Float64("loss", 1, "share of the packets of a blocked node that are lost")
+)
+
+// minGroupLifetime is 0.75 default epochs.
+const minGroupLifetime = 45 * time.Second
+
+// siteAttacker searches the members of each site separately, because each site has its own member for a slot. Node i
+// of the estimator of site s is node siteCount*i+s of the cluster.
+type siteAttacker struct {
+	*simulation
+	roundTrip  time.Duration
+	siteConfig Config
+	// lossRate applies to the packets of the nodes of a trial.
+	lossRate   float64
+	estimators [siteCount]*Estimator
+}
+
+func startSiteAttacker(t *testing.T, config Config, roundTrip time.Duration, seed uint64) *siteAttacker {
+	t.Helper()
+	a := &siteAttacker{
+		roundTrip: roundTrip, lossRate: 1,
+		simulation: startSimulationOn(t, config, sim.Config{
+			Seed: seed, ZoneCount: siteCount, RoundTrips: sim.NewRoundTripMatrix(siteCount, roundTrip), Settings: wire.Settings{EpochDuration: time.Minute},
+		}),
+		siteConfig: Config{
+			NodeCount: config.NodeCount / siteCount, GroupSize: config.GroupSize / siteCount, Budget: config.Budget / siteCount,
+			MaxObservationCount: config.MaxObservationCount,
+		},
+	}
+	return a
+}
+
+func getSiteNode(site int, index wire.NodeID) wire.NodeID { return siteCount*index + wire.NodeID(site) }
+
+func (a *siteAttacker) unblockNodes() {
+	for _, node := range a.ListNodes() {
+		a.GetMachine(node).LossRate = 0
+	}
+}
+
+// runTrial blocks one set at each site for a slot, and observes each site through its own coordinators.
+func (a *siteAttacker) runTrial() {
+	a.unblockNodes()
+	for site, estimator := range a.estimators {
+		blocked := estimator.ChooseTrialSet()
+		for _, index := range blocked {
+			a.GetMachine(getSiteNode(site, index)).LossRate = a.lossRate
+		}
+		drawCoordinator := func() wire.NodeID {
+			return getSiteNode(site, DrawCoordinator(a.siteConfig.NodeCount, blocked, a.random))
+		}
+		a.startObservation(ReadInterval, drawCoordinator, func(latencies []time.Duration) {
+			// Through a lossy member, only some of the reads are slow.
+			latency := slices.Min(latencies)
+			if a.lossRate < 1 {
+				latency = slices.Max(latencies) - a.roundTrip/3
+			}
+			estimator.ObserveLatency(blocked, latency-a.roundTrip)
+		})
+	}
+	a.RunFor(SlotDuration)
+}
+
+// countCoveredMembers returns the members among the nodes of all sites that are most likely to be members.
+func (a *siteAttacker) countCoveredMembers() int {
+	probabilities := make([]float64, a.config.NodeCount)
+	for site, estimator := range a.estimators {
+		estimator.ChooseBestSet()
+		for index, probability := range estimator.probabilities {
+			probabilities[getSiteNode(site, wire.NodeID(index))] = probability
+		}
+	}
+	return CountBlockedMembers(selectHighest(probabilities, a.config.Budget), a.members)
+}
+
+// attackNextGroup lets the shard rotate, and attacks the new group from its first commit until its successor's, or until
+// minGroupLifetime. The attacker learns both times for free.
+func (a *siteAttacker) attackNextGroup(t *testing.T) (coveredCount int, lifetime time.Duration) {
+	t.Helper()
+	a.unblockNodes()
+	a.SetLayoutFrozen(false)
+	getEpoch := func() wire.Epoch { return a.GetShardProgress(1).AppliedEpoch }
+	if epoch := getEpoch(); !a.RunUntil(func() bool { return getEpoch() > epoch }, 3*minGroupLifetime) {
+		t.Fatalf("the shard did not leave epoch %d: %v", epoch, a.GetFailure())
+	}
+	epoch, startedAt := getEpoch(), a.Now()
+	a.members = a.GetNode(a.GetShardProgress(1).Leader).GetNodeStatus().Directory[1].Members
+	for site := range a.estimators {
+		a.estimators[site] = NewEstimator(a.siteConfig, a.random)
+	}
+	for a.RunFor(SlotDuration - a.Now()%SlotDuration); getEpoch() == epoch && a.Now()-startedAt < minGroupLifetime; a.runTrial() {
+		if err := a.GetFailure(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return a.countCoveredMembers(), a.Now() - startedAt
+}
+
+// TestMeasureCoverageOfSites prints the figures of journal/distance.md.
+func TestMeasureCoverageOfSites(t *testing.T) {
+	if *siteRoundTripFlag == 0 {
+		t.Skip("needs -site-round-trip")
+	}
+	config := newConfig(*nodeCountFlag)
+	for seed := range uint64(*seedCountFlag) {
+		a := startSiteAttacker(t, config, *siteRoundTripFlag, seed+1)
+		a.lossRate, a.siteConfig.Budget = *lossRateFlag, cmp.Or(*siteBudgetFlag, a.siteConfig.Budget)
+		count, lifetime := a.attackNextGroup(t)
+		t.Logf("seed %d: %d members after %v; the majority is %d", seed+1, count, lifetime.Round(SlotDuration), placement.GetMajority(config.GroupSize))
+	}
+}
+
+// Without an early rotation, each of these attackers finds a majority.
+func TestGroupAcrossSitesRotatesBeforeProbingFindsAMajority(t *testing.T) {
+	config := newConfig(256)
+	for _, budget := range []int{config.Budget / siteCount, 2} {
+		a := startSiteAttacker(t, config, 30*time.Millisecond, 1)
+		a.siteConfig.Budget = budget
+		if count, lifetime := a.attackNextGroup(t); count >= placement.GetMajority(config.GroupSize) {
+			t.Errorf("with %d blocked nodes at each site, the attacker found %d of %d members in %v", budget, count, config.GroupSize, lifetime)
+		}
+	}
+}
+
+func TestProbingByLossStaysBelowAMajorityAcrossSites(t *testing.T) {
+	config := newConfig(256)
+	a := startSiteAttacker(t, config, 30*time.Millisecond, 1)
+	a.lossRate = 0.15
+	var violation error
+	if count, lifetime := a.attackNextGroup(t); count >= placement.GetMajority(config.GroupSize) {
+		violation = fmt.Errorf("the attacker found %d of %d members in %v", count, config.GroupSize, lifetime)
+	}
+	knownbug.ExpectFailure(t, "bug-probing-across-sites", violation)
+}
