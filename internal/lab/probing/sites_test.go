@@ -101,7 +101,7 @@ func (a *siteAttacker) attackNextGroup(t *testing.T) (coveredCount int, lifetime
 	a.unblockNodes()
 	a.SetLayoutFrozen(false)
 	getEpoch := func() wire.Epoch { return a.GetShardProgress(1).AppliedEpoch }
-	if epoch := getEpoch(); !a.RunUntil(func() bool { return getEpoch() > epoch }, 3*minGroupLifetime) {
+	if epoch := getEpoch(); !a.RunUntil(func() bool { return getEpoch() > epoch }, 2*time.Minute) {
 		t.Fatalf("the shard did not leave epoch %d: %v", epoch, a.GetFailure())
 	}
 	epoch, startedAt := getEpoch(), a.Now()

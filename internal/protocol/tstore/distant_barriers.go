@@ -8,7 +8,13 @@ import (
 // getDistantBarrierInterval returns the least interval between the barriers of a member whose nearest majority is at
 // distance. Each site runs barriers of its own, so they must be rarer than in one data center. The wait for one adds
 // about a sixth of distance to the median read.
-func getDistantBarrierInterval(distance time.Duration) time.Duration { return distance / 3 }
+func getDistantBarrierInterval(distance time.Duration) time.Duration {
+	const minInterval = 10 * time.Millisecond
+	if distance == 0 {
+		return 0
+	}
+	return max(distance/3, minInterval)
+}
 
 // askFirstMembers sends the first round of b, which needs count other members.
 //

@@ -1,0 +1,1 @@
+# Probing by packet loss finds a group that spans sites
