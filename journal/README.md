@@ -451,6 +451,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A slow commit repeated each step of the write ID floor | fixed | [write-id-floor-step-repeated](bug-write-id-floor-step-repeated.md) |
 | A path that dropped full-size TCP segments counted as healthy | fixed | [large-packets-dropped](bug-large-packets-dropped.md) |
 | A distant member counts as inactive | fixed | [distant-member-counts-as-inactive](bug-distant-member-counts-as-inactive.md) |
+| Probing by packet loss finds a group that spans sites | open | [probing-across-sites](bug-probing-across-sites.md) |
 | The health check on a node warns behind a load balancer | open | [check-on-node-behind-balancer](bug-check-on-node-behind-balancer.md) |
 | A part of another file made the next import of a file need `--reimport` | fixed | [unrelated-import-blocks-next-import](bug-unrelated-import-blocks-next-import.md) |
 | A node that was cut off reported its shards as down | fixed | [hot-shard-relays](hot-shard-relays.md#what-failed) |
