@@ -44,15 +44,20 @@ func TestReadAcrossSitesTakesOneRoundTrip(t *testing.T) {
 	}
 }
 
-func TestEquidistantSitesAddNoReadRequests(t *testing.T) {
+func TestZonesOfOneDataCenterAddNoReadRequests(t *testing.T) {
 	t.Parallel()
 	const maxRatio = 1.05
-	baseline := startReadRun(t, newSiteProfile(), 1).measureReads()
-	for _, roundTrip := range []time.Duration{2 * time.Millisecond, 60 * time.Millisecond} {
-		result := startReadRun(t, newSiteProfile(roundTrip), 1).measureReads()
-		if t.Logf("%v: %v, against %v", roundTrip, result, baseline); result.readRequestsPerRead > maxRatio*baseline.readRequestsPerRead {
-			t.Errorf("with sites %v apart, expected at most %v times the read requests of one site", roundTrip, maxRatio)
-		}
+	baseline, result := startReadRun(t, newSiteProfile(), 1).measureReads(), startReadRun(t, newSiteProfile(time.Millisecond), 1).measureReads()
+	if result.readRequestsPerRead > maxRatio*baseline.readRequestsPerRead {
+		t.Errorf("%v, expected at most %v times the read requests of %v", result, maxRatio, baseline)
+	}
+}
+
+func TestBarriersAcrossSitesAreShared(t *testing.T) {
+	t.Parallel()
+	const maxRequestCount = 3.2
+	if result := startReadRun(t, newSiteProfile(60*time.Millisecond), 1).measureReads(); result.readRequestsPerRead > maxRequestCount {
+		t.Errorf("%v, expected at most %v read requests", result, maxRequestCount)
 	}
 }
 

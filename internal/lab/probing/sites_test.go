@@ -94,22 +94,34 @@ func (a *siteAttacker) countCoveredMembers() int {
 	return CountBlockedMembers(selectHighest(probabilities, a.config.Budget), a.members)
 }
 
-// attackNextGroup lets the shard rotate, and attacks the new group from its first commit until its successor's, or until
-// minGroupLifetime. The attacker learns both times for free.
-func (a *siteAttacker) attackNextGroup(t *testing.T) (coveredCount int, lifetime time.Duration) {
+func (a *siteAttacker) getEpoch() wire.Epoch { return a.GetShardProgress(1).AppliedEpoch }
+
+// waitForRotation unblocks all nodes, and runs until the next group's first commit.
+func (a *siteAttacker) waitForRotation(t *testing.T) {
 	t.Helper()
 	a.unblockNodes()
 	a.SetLayoutFrozen(false)
-	getEpoch := func() wire.Epoch { return a.GetShardProgress(1).AppliedEpoch }
-	if epoch := getEpoch(); !a.RunUntil(func() bool { return getEpoch() > epoch }, 2*time.Minute) {
+	if epoch := a.getEpoch(); !a.RunUntil(func() bool { return a.getEpoch() > epoch }, 2*time.Minute) {
 		t.Fatalf("the shard did not leave epoch %d: %v", epoch, a.GetFailure())
 	}
-	epoch, startedAt := getEpoch(), a.Now()
+}
+
+func (a *siteAttacker) attackNextGroup(t *testing.T) (coveredCount int, lifetime time.Duration) {
+	t.Helper()
+	a.waitForRotation(t)
+	return a.attackGroup(t)
+}
+
+// attackGroup attacks the current group until its successor's first commit, or for minGroupLifetime. The attacker
+// learns of each rotation for free.
+func (a *siteAttacker) attackGroup(t *testing.T) (coveredCount int, lifetime time.Duration) {
+	t.Helper()
+	epoch, startedAt := a.getEpoch(), a.Now()
 	a.members = a.GetNode(a.GetShardProgress(1).Leader).GetNodeStatus().Directory[1].Members
 	for site := range a.estimators {
 		a.estimators[site] = NewEstimator(a.siteConfig, a.random)
 	}
-	for a.RunFor(SlotDuration - a.Now()%SlotDuration); getEpoch() == epoch && a.Now()-startedAt < minGroupLifetime; a.runTrial() {
+	for a.RunFor(SlotDuration - a.Now()%SlotDuration); a.getEpoch() == epoch && a.Now()-startedAt < minGroupLifetime; a.runTrial() {
 		if err := a.GetFailure(); err != nil {
 			t.Fatal(err)
 		}
@@ -126,8 +138,10 @@ func TestMeasureCoverageOfSites(t *testing.T) {
 	for seed := range uint64(*seedCountFlag) {
 		a := startSiteAttacker(t, config, *siteRoundTripFlag, seed+1)
 		a.lossRate, a.siteConfig.Budget = *lossRateFlag, cmp.Or(*siteBudgetFlag, a.siteConfig.Budget)
-		count, lifetime := a.attackNextGroup(t)
-		t.Logf("seed %d: %d members after %v; the majority is %d", seed+1, count, lifetime.Round(SlotDuration), placement.GetMajority(config.GroupSize))
+		for _, attack := range []func(*testing.T) (int, time.Duration){a.attackNextGroup, a.attackGroup} {
+			count, lifetime := attack(t)
+			t.Logf("seed %d: %d members after %v; the majority is %d", seed+1, count, lifetime.Round(SlotDuration), placement.GetMajority(config.GroupSize))
+		}
 	}
 }
 
@@ -139,6 +153,31 @@ func TestGroupAcrossSitesRotatesBeforeProbingFindsAMajority(t *testing.T) {
 		a.siteConfig.Budget = budget
 		if count, lifetime := a.attackNextGroup(t); count >= placement.GetMajority(config.GroupSize) {
 			t.Errorf("with %d blocked nodes at each site, the attacker found %d of %d members in %v", budget, count, config.GroupSize, lifetime)
+		}
+	}
+}
+
+// The attacker cannot force a second early rotation, and reads are fast again some epochs after the attack.
+func TestSuccessorsOfAProbedGroupUseAllMembersForAWhile(t *testing.T) {
+	const roundTrip = 30 * time.Millisecond
+	config := newConfig(256)
+	a := startSiteAttacker(t, config, roundTrip, 1)
+	a.attackNextGroup(t)
+	if count, lifetime := a.attackGroup(t); count >= placement.GetMajority(config.GroupSize) || lifetime < minGroupLifetime {
+		t.Errorf("the attacker found %d of the %d members of the successor, which lived for %v", count, config.GroupSize, lifetime)
+	}
+	for rotationCount := 1; rotationCount <= 4; rotationCount++ {
+		a.waitForRotation(t)
+		a.RunFor(5 * time.Second)
+		var latencies []time.Duration
+		for range 40 {
+			a.startObservation(ReadInterval, func() wire.NodeID { return DrawCoordinator(config.NodeCount, nil, a.random) },
+				func(observed []time.Duration) { latencies = append(latencies, observed...) })
+			a.RunFor(SlotDuration)
+		}
+		slices.Sort(latencies)
+		if median := latencies[len(latencies)/2]; median < 2*roundTrip != (rotationCount == 4) {
+			t.Errorf("%d rotations after the attack, the median read takes %v", rotationCount, median)
 		}
 	}
 }

@@ -121,7 +121,7 @@ func (call *memberCall) selectMember(group wire.GroupAddress) wire.NodeID {
 		}
 		ordered := orderSlotMembers(members, group.ID, c.getSlot())
 		if len(call.tried) < NearAttemptCount {
-			c.endpoint.RoundTrip.MoveNearFirst(ordered)
+			c.moveNearFirst(call.Shard, ordered)
 		}
 		candidates = c.endpoint.OrderSharedCandidates(ordered, first)
 	}

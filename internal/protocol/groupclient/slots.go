@@ -21,6 +21,23 @@ func (c *Client) getSlot() uint64 {
 	return uint64(c.endpoint.GetTimestamp()) / uint64(SlotDuration.Milliseconds())
 }
 
+// moveNearFirst moves the members that serve the slots of this node's site to the front, and returns their count.
+func (c *Client) moveNearFirst(shard wire.ShardID, members []wire.NodeID) int {
+	if !c.directory.GetDescriptor(shard).AllowsNearMembers() {
+		return len(members)
+	}
+	return c.endpoint.RoundTrip.MoveNearFirst(members)
+}
+
+// GetSiteShare returns the share of the members of shard that serve the slots of this node's site.
+func (c *Client) GetSiteShare(shard wire.ShardID) float64 {
+	if !c.endpoint.RoundTrip.HasDistantPeer() {
+		return 1
+	}
+	members := slices.Clone(c.directory.GetMembers(shard))
+	return float64(c.moveNearFirst(shard, members)) / float64(len(members))
+}
+
 // orderSlotMembers returns the member of slot, and then the others in an order that all nodes share and that changes
 // with each slot. In a fixed order, one member would inherit all slots of the unresponsive ones before it.
 func orderSlotMembers(members []wire.NodeID, group wire.GroupID, slot uint64) []wire.NodeID {

@@ -1,7 +1,6 @@
 package readserver
 
 import (
-	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
@@ -49,8 +48,7 @@ func (s *Server) getDemand(shard wire.ShardID) *demand {
 	now, d := s.endpoint.Clock.Now(), &s.shards[shard].demand
 	if d.keyReadCounts == nil || now-d.windowStart >= groupclient.SlotDuration {
 		*d = demand{windowStart: now, hotUntil: d.hotUntil, keyReadCounts: make(map[wire.KeyHash]uint32, len(d.keyReadCounts))}
-		members := slices.Clone(s.directory.GetMembers(shard))
-		d.nearShare = float64(s.endpoint.RoundTrip.MoveNearFirst(members)) / float64(len(members))
+		d.nearShare = s.groups.GetSiteShare(shard)
 	}
 	return d
 }

@@ -48,7 +48,7 @@ func (r *relay) locateBatch(reads []relayedRead) {
 		call.request.NeedsSplitKeys = s.shards[r.shard].ranges.getFreshSplitKeys(s.endpoint.Clock.Now()) == nil
 		// The members' own hint for the width would arrive only after they have fallen behind.
 		if len(reads) > 1 || s.isShardHot(r.shard) {
-			call.request.SlotWidth = uint8(min(1+(s.getRelayCount()-1)/(relaysPerSlotMember*s.getRelaySlowdown()), s.directory.Catalog.Roster.GroupSize))
+			call.request.SlotWidth = s.getLocateSlotWidth(r.shard)
 		}
 	}
 	for _, read := range merged {
@@ -63,6 +63,15 @@ func (r *relay) locateBatch(reads []relayedRead) {
 		Shard: r.shard, Class: wire.ClassRead, Deadline: call.deadline, SlotWidth: call.request.SlotWidth, Latency: &s.locateLatency,
 		BuildRequest: call.buildRequest, Done: call.handleReply, Trace: call.trace,
 	})
+}
+
+// getLocateSlotWidth returns the number of members that share the batches of a hot shard's relays in one slot.
+func (s *Server) getLocateSlotWidth(shard wire.ShardID) uint8 {
+	relayCount := s.getRelayCount() / s.getRelaySlowdown()
+	if !s.directory.GetDescriptor(shard).AllowsNearMembers() {
+		relayCount *= s.endpoint.RoundTrip.GetSiteCount()
+	}
+	return uint8(min(1+(relayCount-1)/relaysPerSlotMember, s.directory.Catalog.Roster.GroupSize))
 }
 
 // addRanges takes reads in key order, and returns those whose keys the request must name, in that order.

@@ -16,15 +16,19 @@ const (
 	pingsPerSample = 2
 	pingSpacing    = 5 * time.Millisecond
 	sampleTimeout  = time.Second
-	// A group counts as probed once one member in probedDivisor has had an outage. A fixed block rarely has that many.
-	probedDivisor = 3
+	// A group counts as probed once one member in probedDivisor has returned from an outage. After a fixed block, few do.
+	probedDivisor = 4
+	// The next probedEpochCount groups have one member for each slot, and do not rotate early. So an attacker can
+	// force one further rotation in that many epochs.
+	probedEpochCount = 3
 	// No attacker can block a majority that is over 1/maxBlockedDivisor of the roster.
 	maxBlockedDivisor = 4
 )
 
 // outageSampler lets the leader of a group that spans sites notice an attacker who blocks one set of nodes after
 // another, and times reads to find the members. With a member for each site and slot, that takes a ninth of the time
-// that it takes in one data center, and less than an epoch. See journal/distance.md.
+// that it takes in one data center, and less than an epoch. So the group rotates early, and its successors give up
+// that preference. See journal/distance.md.
 type outageSampler struct {
 	*membership
 	raft *raftNode
@@ -33,17 +37,16 @@ type outageSampler struct {
 	// scores is indexed by member. It counts the samples in which a member lost every ping, less those in which it lost some.
 	// A lossy network thus lowers it.
 	scores []int
+	// isProbed stays set once many members have had an outage, and have returned from it.
+	isProbed bool
 }
 
-// isProbed reports that many members have had an outage while this one led.
-func (s *outageSampler) isProbed() bool {
-	count := 0
-	for _, score := range s.scores {
-		if score > 0 {
-			count++
-		}
+// getSuccessorEpochCount returns the wire.Descriptor.ProbedEpochCount of this group's successor.
+func (s *outageSampler) getSuccessorEpochCount() uint8 {
+	if s.isProbed {
+		return probedEpochCount
 	}
-	return count*probedDivisor >= len(s.nodes)
+	return max(s.descriptor.ProbedEpochCount, 1) - 1
 }
 
 // scheduleSamples must be called at least once in each samplePeriod while this member leads.
@@ -91,11 +94,16 @@ func (s *outageSampler) recordSample(replyCounts []int) {
 	if completeCount < s.majority {
 		return
 	}
+	returnedCount := 0
 	for member, count := range replyCounts {
-		if count == 0 {
+		switch {
+		case count == 0:
 			s.scores[member]++
-		} else if count < pingsPerSample {
+		case count < pingsPerSample:
 			s.scores[member]--
+		case s.scores[member] > 0:
+			returnedCount++
 		}
 	}
+	s.isProbed = s.isProbed || returnedCount*probedDivisor >= len(s.nodes)
 }

@@ -224,7 +224,8 @@ func (r *rotation) proposeSeal() {
 		Members: r.plan.Members, DrawnAt: r.plan.DrawnAt, Order: r.plan.Order, Predecessor: r.address, PredecessorNodes: r.nodes,
 		Watermark: max(epoch, window) - window, RollbackLimit: uint8(getRollbackLimit(r.directory.Catalog.Roster)),
 		// A leader with a stale catalog must not lower the version that leases are checked against.
-		CatalogVersion: max(r.directory.Catalog.RosterVersion, r.descriptor.CatalogVersion),
+		CatalogVersion:   max(r.directory.Catalog.RosterVersion, r.descriptor.CatalogVersion),
+		ProbedEpochCount: r.schedule.outages.getSuccessorEpochCount(),
 	}
 	r.proposals.queueSeal(func(batch []*pb.Entry) *pb.Entry { return r.encodeSeal(successor, batch) })
 }

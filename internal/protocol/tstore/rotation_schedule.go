@@ -59,7 +59,7 @@ func (s *rotationSchedule) isDue() bool {
 	// No restarted member can recover without the zone, so every crash until the rotation costs a vote.
 	case s.zones.hasLostZone():
 		return true
-	case s.getAge() >= minAgeWhenProbed && s.outages.isProbed():
+	case s.getAge() >= minAgeWhenProbed && s.descriptor.AllowsNearMembers() && s.outages.isProbed:
 		return true
 	case s.getAge() < minAgeWhenMissing:
 	case (restartedCount+missingCount)*unhealthyDivisor >= len(s.nodes), s.zoneProber.canEndIsolation(), s.needsLaterVoters():

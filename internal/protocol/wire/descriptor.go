@@ -45,7 +45,13 @@ type Descriptor struct {
 	// Source is the state from which a reset group starts. Nil means the empty state.
 	Source *ResetSource
 	Order  DrawOrder
+	// ProbedEpochCount is the number of groups, from this one on, whose readers must not prefer near members, because
+	// an earlier group was probed. It affects only the latency, and what that reveals.
+	ProbedEpochCount uint8
 }
+
+// AllowsNearMembers reports that each site may have a member of its own for a slot.
+func (d *Descriptor) AllowsNearMembers() bool { return d.ProbedEpochCount == 0 }
 
 // GetFormat returns the format of the group's commands and state. That of a successor is never older.
 func (d *Descriptor) GetFormat() Format { return d.Order.Format.Resolve() }

@@ -2228,8 +2228,8 @@ func (z DemandRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -2285,6 +2285,7 @@ func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Order")
 		return
 	}
+	o = msgp.AppendUint8(o, z.ProbedEpochCount)
 	return
 }
 
@@ -2517,6 +2518,14 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ProbedEpochCount, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ProbedEpochCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2531,7 +2540,7 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Descriptor) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + z.Group.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
@@ -2544,7 +2553,7 @@ func (z *Descriptor) Msgsize() (s int) {
 	} else {
 		s += z.Source.Msgsize()
 	}
-	s += z.Order.Msgsize()
+	s += z.Order.Msgsize() + msgp.Uint8Size
 	return
 }
 
