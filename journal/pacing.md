@@ -1,6 +1,6 @@
 # Pacing barriers and appends
 
-The [read path](read-path.md) has the present pacing of barriers.
+The [read path](read-path.md) and [the count of datagrams](datagrams.md) have the present pacing of barriers.
 
 ## The problem
 

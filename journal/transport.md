@@ -73,7 +73,7 @@ makes three attempts within one deadline.
 
 ## Not tried
 
-- UDP segmentation offload for fragments. It should cut the cost of a 16 KB page, but a firewall rule would then
+- UDP segmentation offload for fragments, which was [built later](datagrams.md#segmentation-offload). It should cut the cost of a 16 KB page, but a firewall rule would then
   probably drop a page's datagrams together, which would make loss tests milder than a real flood.
 - Retransmission of single fragments. At 40% loss a 16 KB page arrives with probability 0.6^13, or 0.1%, so the layers
   above must use another node.

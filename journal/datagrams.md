@@ -1,0 +1,108 @@
+# Fewer datagrams for a read
+
+## The problem
+
+At the normal rate a node wakes for nearly every datagram, and on slow virtual machines each packet costs about 70 µs. A read of
+`insider.yaml` needed 16 packets, counted in and out, and 27 in a run of 1,024 real nodes. In that run the slowest read took 1.6 s of its 2 s.
+The targets against `c3d337a` at 256 nodes were 11 packets, 0.6 times the CPU time, and a warm p99.9 of 120 ms.
+
+## Method
+
+`TestMeasureDatagrams` has the load and the faults of `insider.yaml`, and counts datagrams by kind. With `-cost.modelled-nodes`, 256 nodes hold 8 shards
+with the groups, the rates and the key distribution of a larger cluster. Those states are small, and the simulator has no handshakes, so both are calculated below.
+
+    go test ./internal/sim -v -run MeasureDatagrams -cost.nodes 256
+    go test ./internal/sim -v -run MeasureDatagrams -cost.nodes 256 -cost.modelled-nodes 4096 -cost.keys 200000000 -cost.round-trip 2ms
+
+`-cost.slow` pauses a third of the nodes for 30% of the time. Simulated figures are single runs. The datagrams of two runs differ by about 0.2 a read,
+and by 0.5 under attack. A datagram is two packets.
+
+| Datagrams a read, before and without an attack | 256 nodes | Model of 4,096 |
+|---|---|---|
+| Barriers | 2.26 | 3.02 |
+| The read and its reply, relays included | 2.10 | 2.07 |
+| Values, lookups and pages | 1.49 | 2.05 |
+| Appends and their responses | 0.94 | 1.36 |
+| Copies of new values and pages | 0.40 | 0.45 |
+| Proposals | 0.11 | 0.11 |
+| Heartbeats, leases and gossip | about 0.1 | 0.17 |
+| Total | 7.47 | 9.26 |
+| Rotations of full states (calculated) | | about 3 |
+| Handshakes after the restarts of `full-scale.yaml` (calculated) | | about 1 |
+
+Wrong guess: that heartbeats, leases and gossip should share packets and timers. They are 2% of the datagrams, and go to different peers.
+
+## Each change alone
+
+| Change | Measure | Without | With |
+|---|---|---|---|
+| **A busy member runs 3 or 4 barriers a slot** | Datagrams at 256 nodes | 7.29 | 5.81 to 6.10 |
+| | The same in the model of 4,096 | 9.04 | 7.12 to 7.24 |
+| | Simulated CPU time, at 256 and at 4,096 | 443; 563 µs | 373; 460 µs |
+| | Median read, at 256 and at 4,096 | 9; 18 ms | 20; 28 ms |
+| **It starts fetches when reads arrive,** not with the barrier | p99.9 at the block's onset: 256, and two seeds of 4,096 | 811; 827; 810 ms | 229; 336; 447 ms |
+| | Median on slow machines | 40 ms | 32 ms |
+| | Simulated CPU time at 4,096, without an attack | 460; 468 µs | 491; 500 µs |
+| **A minority of slow peers lengthens no round** | p99.9 of an attempt at the onset, on slow machines | 822 ms | 715 ms |
+| **Rounds have two attempts after 250 ms, and three after 500 ms** | The same, with the row above | 715 ms | 596 ms |
+| | Datagrams then | 9.96 | 10.56 |
+| **UDP segmentation offload** | CPU time of `BenchmarkRoundTrip`, 16 KB | 397; 414; 445 µs | 293; 276; 289 µs |
+| | The same, 32 messages of 1 KB | 1,004; 1,005; 1,053 µs | 518; 580; 614 µs |
+| | The same, one message | 89; 92; 94 µs | 91; 95; 98 µs |
+| **The first answer confirms a session** | Datagrams that a first contact adds, if its answer is not immediate | 3 | 2 |
+
+### Barriers
+
+The interval is 1.75 ms for each member that a barrier asks, up to 35 ms. **Its price is the median,** which [the last change](read-path.md) had lowered from 23 to 6 ms. A third of all
+datagrams seemed worth more, because packets decide whether a slow cluster meets the deadline at all. Three rules keep other loads from paying it:
+
+- The interval is in proportion to the readers of a slot, up to 50. An idle shard answers at once.
+- Readers of one coordinator that wait together count once, so a batch or a single client makes no member busy.
+- A member whose majority is distant keeps its own interval.
+
+The first version remembered the readers of the last slot only. A moving block then multiplied the peer requests by 1.78, against the limit of 1.5: a few hedges
+between two slots made the member forget that it was busy. Keeping the peak for 10 s gave 1.18, and a longer interval for more spares 1.11.
+
+The load ratio at 256 nodes is 2.5 to 3.1. With a hot shard at 1,024 nodes it was 3.21 before, and 3.00 after.
+
+[Probing](probing.md) gained nothing clear. These are members in the attacker's best set after 60 s, on five seeds, with 1,900 other reads a second:
+
+| Attacker | Before | After |
+|---|---|---|
+| `bayesian`, 100 ms | 4–8 | 4–10 |
+| `within-slot`, 25 ms | 8–15 | 10–15 |
+
+On an idle shard, the fastest attacker's own reads made the member busy, and it fell from 19–24 to 12–16. That is no fix. Through one coordinator for each set, it finds 23 again.
+
+### Partitions
+
+A partition may raise the message rate by a quarter. Its rate stayed the same while the healthy one fell from 427 to 290 a node, so that test failed.
+These are the messages of a node in the first 5 s of a one-way partition, each row on top of the last:
+
+| Change | Messages a second |
+|---|---|
+| None | 483 |
+| No refusal to a caller that has given up | 421 |
+| Only first attempts are told that they wait for a barrier, and an impaired node widens no round | 355 |
+| An impaired node does not search for a newer group | 350 |
+| A busy member runs three barriers at once, not six | 337 |
+
+A failed read whose first member is silent, and whose hedges wait for barriers, is therefore logged as `silent_member`.
+
+### Hedges
+
+On slow machines the mean round trip follows the slowest third of the peers. Each round lasted 8 times that queue delay, up to 400 ms, so a read had three or four attempts.
+The lower quartile over peers still lengthens the rounds when all of them queue.
+
+| Rejected | Gain | Cost |
+|---|---|---|
+| Wider rounds after 150 ms | p99.9 of an attempt 533 ms, against 596 | 11.6 datagrams at the onset, against 10.6 |
+| Two attempts from the first hedge on | None in a client's p99.9: 231; 256 ms, against 231; 265 | 0.6 datagrams at the onset |
+| Two attempts from the second hedge on | None: 227; 252 ms | 0.2 to 0.4 |
+| A hedge after three deviations, not four | None: 229 ms | 0.2 |
+
+### Segmentation offload
+
+The datagrams on the wire are the same, so it lowers no count. [An earlier note](transport.md#not-tried) feared that a firewall would drop a message's fragments together, and make
+loss tests milder. The harness now sets `gso_max_segs` of its loopback to 1, so the kernel splits a run before the firewall sees it. The figures above are with that setting.
+Receive offload was not built: it needs buffers of 64 KiB, and would hide single losses again.
