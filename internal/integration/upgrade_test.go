@@ -32,9 +32,9 @@ const (
 
 var needsNewFormat = fmt.Sprintf("needs format %d", newFormat)
 
-func buildNewProgram(t *testing.T) string {
+func buildProgram(t *testing.T, tags string) string {
 	path := filepath.Join(t.TempDir(), "shiftkv")
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-tags", "nextformat", "-o", path, "../../cmd/shiftkv").CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-tags", tags, "-o", path, "../../cmd/shiftkv").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
 	return path
@@ -151,7 +151,7 @@ func (c *testCluster) requireNeedsNewFormat(slot int) {
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
 	const blockedSlot = maxTestNodeCount - 1
-	newProgram, c := buildNewProgram(t), createCluster(t, maxTestNodeCount, "--epoch", "3s")
+	newProgram, c := buildProgram(t, "nextformat"), createCluster(t, maxTestNodeCount, "--epoch", "3s")
 	for slot := range maxTestNodeCount {
 		c.startNode(slot)
 	}
@@ -211,7 +211,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 
 func TestNewProgramCreatesAClusterInItsOwnFormat(t *testing.T) {
 	t.Parallel()
-	newProgram, c := buildNewProgram(t), &testCluster{t: t, directory: t.TempDir(), basePort: findFreePorts(t, 3)}
+	newProgram, c := buildProgram(t, "nextformat"), &testCluster{t: t, directory: t.TempDir(), basePort: findFreePorts(t, 3)}
 	initialization := startProgram(t, newProgram, "cluster", "init", "--roster", c.writeFile("roster.yaml", c.initializeNode(0)), "--output", c.getPath("cluster.yaml"))
 	c.token = strings.TrimSpace(initialization.requireExit(t, 0, ""))
 	c.copyClusterFile(0)

@@ -14,6 +14,7 @@ func NewCommands() []*cobra.Command {
 		NewParentCommand("cluster", "Create and export the cluster file, and change the faults to tolerate", newClusterInitCommand()),
 		newServeCommand(),
 		newDevCommand(),
+		newVersionCommand(),
 	}
 }
 

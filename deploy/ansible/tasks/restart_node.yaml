@@ -1,0 +1,28 @@
+# The program is installed only now, so that a node which restarts by itself changes it only with an approval.
+- name: Install the program, and restart the node
+  ansible.builtin.shell: |
+    set -eu
+    program={{ settings.installed_program | quote }}
+    cp "$program.next" "$program.{{ identity.node_id }}"
+    sync "$program.{{ identity.node_id }}"
+    mv "$program.{{ identity.node_id }}" "$program"
+    {{ settings.restart_command }}
+  become: "{{ settings.become }}"
+  register: restart
+  ignore_unreachable: true
+
+- name: Wait until the node is ready
+  ansible.builtin.uri:
+    url: "{{ shiftkv_public_url | default(hostvars.localhost.public_urls[identity.node_id]) }}/readyz"
+    timeout: 2
+  register: readiness
+  when: awaits_readiness and restart is not unreachable
+  until: readiness.status == 200
+  retries: "{{ settings.ready_attempts }}"
+  delay: 1
+  ignore_errors: true
+  delegate_to: localhost
+
+- name: Record the result
+  ansible.builtin.set_fact:
+    is_current: "{{ restart is not unreachable and readiness is not failed }}"

@@ -1,0 +1,136 @@
+# Makes every reachable node run shiftkv_program, in the batches that the cluster approves. README.md has examples.
+#
+# The playbook keeps no state. A node is pending while its process runs another file, so a repeated run continues.
+- name: Read the state of the cluster
+  hosts: localhost
+  gather_facts: false
+  vars_files: [defaults.yaml]
+  tasks:
+    - name: Require the program
+      ansible.builtin.assert:
+        that: shiftkv_program is defined and shiftkv_program is abs and shiftkv_program is file
+        fail_msg: Pass -e shiftkv_program=PATH, with the absolute path of the shiftkv program to install.
+        quiet: true
+
+    - name: Request the status and the roster
+      ansible.builtin.command: "{{ settings.command }} {{ item }} --json"
+      loop: [status, node list]
+      register: documents
+      changed_when: false
+
+    - name: Keep what the hosts need
+      vars:
+        status: "{{ documents.results[0].stdout | from_json }}"
+        nodes: "{{ (documents.results[1].stdout | from_json).nodes }}"
+      ansible.builtin.set_fact:
+        cluster:
+          id: "{{ status.cluster_id }}"
+          active_format: "{{ status.active_format }}"
+          newest_format: "{{ nodes | map(attribute='health.program_format', default=0) | max }}"
+          down_ids: "{{ nodes | rejectattr('health.is_reachable') | map(attribute='id') | list }}"
+        public_urls: "{{ nodes | items2dict(key_name='id', value_name='public_url') }}"
+
+- name: Copy the program, and find the pending nodes
+  hosts: shiftkv
+  gather_facts: false
+  vars_files: [defaults.yaml]
+  tasks:
+    - name: Copy the program beside the installed one
+      ansible.builtin.copy:
+        src: "{{ shiftkv_program }}"
+        dest: "{{ settings.installed_program }}.next"
+        mode: "755"
+      become: "{{ settings.become }}"
+      register: copy
+      ignore_unreachable: true
+
+    - name: Leave out an unreachable host
+      ansible.builtin.meta: end_host
+      when: copy is unreachable
+
+    - name: Inspect the node
+      ansible.builtin.shell: |
+        set -eu
+        next_program={{ (settings.installed_program + '.next') | quote }}
+        head --lines=1 {{ settings.data_directory | quote }}/IDENTITY
+        "$next_program" version --json
+        pid=$({{ settings.pid_command }})
+        restart_before=$(date --date {{ shiftkv_restart_before | default('@0') | quote }} +%s)
+        if cmp --silent "/proc/$pid/exe" "$next_program" && cmp --silent {{ settings.installed_program | quote }} "$next_program" &&
+          [ "$(date --date "$(LC_ALL=C ps -o lstart= -p "$pid")" +%s)" -ge "$restart_before" ]
+        then echo current
+        else echo pending
+        fi
+      become: "{{ settings.become }}"
+      register: inspection
+      changed_when: false
+      ignore_unreachable: true
+
+    - name: Leave out a host that has become unreachable
+      ansible.builtin.meta: end_host
+      when: inspection is unreachable
+
+    - name: Keep the result
+      ansible.builtin.set_fact:
+        identity: "{{ inspection.stdout_lines[0] | from_json }}"
+        program: "{{ inspection.stdout_lines[1] | from_json }}"
+        is_current: "{{ inspection.stdout_lines[2] == 'current' }}"
+        cluster: "{{ hostvars.localhost.cluster }}"
+
+    - name: Require the right cluster, and a program that runs its format
+      ansible.builtin.assert:
+        that:
+          - identity.cluster_id == cluster.id
+          - program.oldest_format <= cluster.active_format | int <= program.newest_format
+        fail_msg: >-
+          The node belongs to cluster {{ identity.cluster_id }}, and the program runs formats {{ program.oldest_format }} to {{ program.newest_format }}.
+          The command line has reached cluster {{ cluster.id }}, which needs format {{ cluster.active_format }}.
+        quiet: true
+      any_errors_fatal: true
+
+    - name: Group the pending nodes
+      ansible.builtin.group_by:
+        key: "shiftkv_pending_{{ 'down' if identity.node_id in cluster.down_ids else 'running' }}"
+      when: not is_current
+      changed_when: false
+
+# These may be what keeps the cluster from sparing others.
+- name: Restart the nodes that are down already
+  hosts: shiftkv:&shiftkv_pending_down
+  gather_facts: false
+  any_errors_fatal: true
+  vars_files: [defaults.yaml]
+  tasks:
+    - name: Restart them
+      ansible.builtin.include_tasks: tasks/restart_batches.yaml
+      vars:
+        awaits_readiness: false
+
+# Ansible spends time on each host that a task skips, so only a tenth of the nodes are the candidates for a batch.
+- name: Restart the running nodes
+  hosts: shiftkv:&shiftkv_pending_running
+  serial: 10%
+  gather_facts: false
+  any_errors_fatal: true
+  vars_files: [defaults.yaml]
+  tasks:
+    - name: Restart them
+      ansible.builtin.include_tasks: tasks/restart_batches.yaml
+      vars:
+        awaits_readiness: true
+
+- name: Report the result
+  hosts: localhost
+  gather_facts: false
+  vars_files: [defaults.yaml]
+  tasks:
+    - name: Request the status
+      ansible.builtin.command: "{{ settings.command }} upgrade status"
+      register: upgrade_status
+      changed_when: false
+
+    - name: Show it, with the hosts for which to repeat the playbook
+      ansible.builtin.debug:
+        msg:
+          status: "{{ upgrade_status.stdout_lines }}"
+          remaining_hosts: "{{ groups.shiftkv | zip(groups.shiftkv | map('extract', hostvars, 'is_current') | map('default', false)) | rejectattr('1') | map('first') | list }}"
