@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/data"
+	"github.com/jorvik-press/shiftkv/internal/cli/manage"
+	"github.com/jorvik-press/shiftkv/internal/cli/setup"
 	"github.com/jorvik-press/shiftkv/internal/contract/release"
 	"github.com/jorvik-press/shiftkv/internal/lab/labnode"
 )
@@ -47,7 +49,9 @@ func main() {
 // newProductCommand lets a run use the command line of the same build as its nodes.
 func newProductCommand() *cobra.Command {
 	command := &cobra.Command{Use: "shiftkv", Hidden: true}
+	command.AddCommand(setup.NewCommands()...)
 	command.AddCommand(data.NewCommands()...)
+	manage.AddCommands(command)
 	return command
 }
 

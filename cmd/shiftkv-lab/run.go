@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"runtime/debug"
@@ -31,7 +32,7 @@ type runFlags struct {
 	outputDirectory, dataDirectory string
 	hosts                          machineHosts
 	machineIndex, loadCoreCount    int
-	startTime                      string
+	startTime, nextProgram         string
 	allowsInvalidRun               bool
 }
 
@@ -72,6 +73,7 @@ func newRunCommand() *cobra.Command {
 	set.StringSliceVar(&flags.hosts.flood, "flood-machines", nil, "further machines that send all floods and nothing else")
 	set.IntVar(&flags.machineIndex, "machine-index", 0, "index of this machine in --machines, --target-machines, --load-machines and --flood-machines, in this order")
 	set.StringVar(&flags.startTime, "start-time", "", "start of the schedule on all machines, in Unix seconds or RFC 3339")
+	set.StringVar(&flags.nextProgram, "next-program", "", "shiftkv-lab of the next format, for a scenario with upgrade")
 	set.BoolVar(&flags.allowsInvalidRun, "allow-invalid", false, "with --machines, continue a run that its machines are too slow for")
 	command.MarkFlagsRequiredTogether("machines", "machine-index", "start-time")
 	return command
@@ -147,7 +149,12 @@ func buildOptions(ctx context.Context, scenarioPath string, flags runFlags) (opt
 	}
 	// This path stays valid, and names the same program, if the file is rebuilt during the run.
 	options.NodeCommand = []string{"/proc/self/exe", "node"}
-	options.StatusCommand = []string{"/proc/self/exe", "shiftkv", "status"}
+	options.ProductCommand = []string{"/proc/self/exe", "shiftkv"}
+	if options.Scenario.Upgrade != nil {
+		if options.NextProgram, err = exec.LookPath(flags.nextProgram); err != nil {
+			return options, fmt.Errorf(`--next-program must be the result of "go build -tags nextformat ./cmd/shiftkv-lab": %w`, err)
+		}
+	}
 	if flags.hosts.isEmpty() {
 		options.Topology, options.StartTime = topology.NewSingleMachine(options.Scenario.NodeCount), time.Now()
 		return options, nil

@@ -45,12 +45,14 @@ type Options struct {
 	Cores []int
 }
 
-// Run serves until the node fails. The harness ends a node with SIGKILL.
+// Run serves until the node fails, or has stopped after a SIGTERM.
 func Run(ctx context.Context, options Options) error {
 	// A terminal sends SIGINT to the whole process group, but only the harness decides when a node ends.
 	signal.Ignore(syscall.SIGINT)
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, SignalFreezeLayout, SignalToggleProfile)
+	stopContext, cancel := signal.NotifyContext(ctx, syscall.SIGTERM)
+	defer cancel()
 	if err := separateFromGenerator(options.Cores); err != nil {
 		return err
 	}
@@ -73,7 +75,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	go func() { failures <- server.Wait(ctx) }()
+	go func() { failures <- server.Wait(stopContext) }()
 	go func() { failures <- writeSamples(ctx, server, options.SamplePath) }()
 	go func() { failures <- handleSignals(signals, server, options.ProfilePath) }()
 	return <-failures

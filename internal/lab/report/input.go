@@ -112,6 +112,7 @@ const (
 	FaultFlood        FaultKind = "flood"
 	FaultIsolateZone  FaultKind = "isolate_zone"
 	FaultCrash        FaultKind = "crash"
+	FaultRestart      FaultKind = "restart"
 	FaultPause        FaultKind = "pause"
 	FaultWipe         FaultKind = "wipe"
 	FaultOldDisk      FaultKind = "old_disk"

@@ -28,7 +28,7 @@ func (r *runner) runHealthChecks(ctx context.Context, start, end time.Time) {
 			return
 		}
 		adminURL := r.localNodes[index%len(r.localNodes)].GetAdminURL()
-		command := exec.CommandContext(ctx, r.StatusCommand[0], slices.Concat(r.StatusCommand[1:], []string{"--check", "--admin-url", adminURL})...)
+		command := exec.CommandContext(ctx, r.ProductCommand[0], slices.Concat(r.ProductCommand[1:], []string{"status", "--check", "--admin-url", adminURL})...)
 		var errorOutput bytes.Buffer
 		command.Env, command.Stderr = append(os.Environ(), "SHIFTKV_TOKEN="+r.cluster.GetToken()), &errorOutput
 		if err := command.Run(); err != nil {

@@ -174,12 +174,18 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 	}
 	if timing.SleepUntil(ctx, attackStart) {
 		r.logger.Printf("attack phase started: %d fault events in %v", len(events), s.Duration)
-		r.reportProblem(r.measureCPU(func() { r.runAttackPhase(ctx, events, attackStart) }))
+		r.reportProblem(r.measureCPU(func() {
+			if s.Upgrade != nil {
+				r.runUpgradePhase(ctx, events[0], attackStart)
+			} else {
+				r.runAttackPhase(ctx, events, attackStart)
+			}
+		}))
 	}
 	if ctx.Err() == nil {
 		r.logger.Printf("attack phase ended; the load continues for %v", s.Schedule.Recovery)
 	}
-	timing.SleepUntil(ctx, recoveryEnd)
+	timing.SleepUntil(ctx, r.phaseEnd)
 	return ctx.Err()
 }
 

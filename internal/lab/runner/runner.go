@@ -43,9 +43,11 @@ type Options struct {
 	DataDirectory string
 	// NodeCommand runs labnode.Run, given the paths of labnode.Options as further arguments.
 	NodeCommand []string
-	// StatusCommand runs "shiftkv status", given its flags as further arguments.
-	StatusCommand []string
-	Progress      io.Writer
+	// NextProgram replaces the first element of NodeCommand in an upgrade.
+	NextProgram string
+	// ProductCommand runs "shiftkv", given further arguments.
+	ProductCommand []string
+	Progress       io.Writer
 	// Exchange is nil on one machine. Otherwise the run stops once its figures make it invalid, unless AllowsInvalidRun is set.
 	Exchange         *exchange.Exchange
 	AllowsInvalidRun bool
@@ -92,6 +94,9 @@ func Run(parent context.Context, options Options) (err error) {
 	}
 	if len(options.Scenario.Zones) > 0 && options.Topology.IsMultiMachine() {
 		return errors.New("a scenario with zones needs a single machine, because each zone has its own loopback addresses")
+	}
+	if options.Scenario.Upgrade != nil && options.Topology.IsMultiMachine() {
+		return errors.New("a scenario with upgrade needs a single machine, because one process restarts all nodes")
 	}
 	options.Topology = options.Topology.AssignZones(options.Scenario.AssignZones())
 	if options.Scenario.Cluster.UsesTLS {

@@ -31,6 +31,7 @@ type Scenario struct {
 	// HasStolenSecrets impersonates every node from outside the roster during the attack phase.
 	HasStolenSecrets bool     `yaml:"stolen_secrets"`
 	Probing          *Probing `yaml:"probing"`
+	Upgrade          *Upgrade `yaml:"upgrade"`
 	// HasControl precedes the run with that of BuildControl.
 	HasControl bool `yaml:"with_control"`
 }

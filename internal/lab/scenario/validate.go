@@ -45,6 +45,7 @@ func validate(s *Scenario, root *yaml.Node) error {
 	requireRange(v, "network.peer_loss_percent", s.Network.PeerLossPercent, 0, 99)
 	v.requireDuration("network.client_round_trip", s.Network.ClientRoundTrip, 0)
 	v.validateZones(s)
+	v.validateUpgrade(s)
 	v.enter("schedule").validateSchedule(s.Schedule)
 	v.enter("keys").validateKeys(s.Keys)
 	v.enter("workload").validateWorkload(s.Workload)

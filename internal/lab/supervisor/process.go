@@ -44,6 +44,8 @@ type Process struct {
 	// child is nil while no process runs. exited is closed once child has been reaped.
 	child  *os.Process
 	exited chan struct{}
+	// exitErr may be read once exited is closed, until the next start.
+	exitErr error
 }
 
 // New returns a process that is down until the first Start.
@@ -85,7 +87,7 @@ func (p *Process) startIfDue() error {
 }
 
 func (p *Process) watchExit(command *exec.Cmd, exited chan<- struct{}) {
-	_ = command.Wait() // ProcessState describes the exit.
+	p.exitErr = command.Wait()
 	close(exited)
 	p.mutex.Lock()
 	isUnexpected := p.child == command.Process
@@ -120,6 +122,32 @@ func (p *Process) Kill() error {
 	<-p.exited
 	p.child = nil
 	return nil
+}
+
+// Terminate is Kill after a SIGTERM, and after up to timeout. It returns an error unless the process exits with 0 by then.
+func (p *Process) Terminate(timeout time.Duration) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.killCount++
+	if p.child == nil {
+		return nil
+	}
+	err := p.signalChild(syscall.SIGTERM)
+	select {
+	case <-p.exited:
+	case <-time.After(timeout):
+		err = errors.Join(err, p.signalChild(syscall.SIGKILL))
+		<-p.exited
+	}
+	p.child = nil
+	return errors.Join(err, p.exitErr)
+}
+
+// SetProgram replaces the path of the program, from the next start on.
+func (p *Process) SetProgram(path string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.config.Command = slices.Concat([]string{path}, p.config.Command[1:])
 }
 
 // Pause sends SIGSTOP.
