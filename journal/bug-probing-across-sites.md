@@ -9,13 +9,13 @@ Members in the attacker's best 10% of 256 simulated nodes, on five seeds, with s
 
 | Loss at the probed nodes | Life of the group | Members |
 |---|---|---|
-| 100% | 6 to 7 s, ended early | 4–10 |
-| 50% | 12 to 22 s, ended early | 9–13 |
+| 100% | 7 to 8 s, ended early | 4–10 |
+| 50% | 7 to 14 s, ended early | 8–10 |
 | 15% | 45 s | **15–19** |
 | 15% | 13 s, as with an epoch of 10 s | 6–12 |
 
 Probes that delay packets should work too, and were not tried. Neither was this attacker tried in one data center, or at 4,096 nodes.
 
-**Attempts.** Counting every lost ping would detect it, but a network that loses 1% would then rotate every group every 11 s (calculated). [The journal](distance.md#probing) has the other options.
+**Attempts.** Counting every lost ping would detect it, but a network that loses 1% would then always count as probed (calculated). [The journal](distance.md#probing) has the other options.
 
 **Test.** `TestProbingByLossStaysBelowAMajorityAcrossSites` in `internal/lab/probing` is an expected failure.

@@ -42,9 +42,10 @@ type relayedWrite struct {
 	caller rpc.Caller
 }
 
-// getRelayTimeout allows for the round trips to the relay, the leader and the other members.
+// getRelayTimeout allows for the round trips to the relay, the leader and the other members. The race adds the
+// distance of the relay.
 func (c *Coordinator) getRelayTimeout() time.Duration {
-	return baseRelayTimeout + 3*c.endpoint.RoundTrip.GetTimeout()
+	return baseRelayTimeout + 3*c.endpoint.RoundTrip.GetTimeout() - c.endpoint.RoundTrip.GetTypicalDistance()
 }
 
 // getRelayDeadline ends the second round of a relayed write that starts now.
