@@ -128,19 +128,29 @@ func (body *batchBody) encodeGroup(prefix string) error {
 	if err != nil {
 		return err
 	}
-	encoded := []byte(prefix)
+	encoded := bytes.NewBuffer(append(make([]byte, 0, estimateEncodedSize(group)), prefix...))
 	for index := range group {
-		document, err := json.Marshal(newBatchResult(&group[index]))
-		if err != nil {
+		if err := json.MarshalWrite(encoded, newBatchResult(&group[index])); err != nil {
 			return err
 		}
-		encoded, group[index] = append(append(encoded, document...), ','), keyRead{}
+		if group[index] = (keyRead{}); index+1 < len(group) || len(body.reads) > 0 {
+			encoded.WriteByte(',')
+		}
 	}
 	if len(body.reads) == 0 {
-		encoded = append(encoded[:len(encoded)-1], "]}\n"...)
+		encoded.WriteString("]}\n")
 	}
-	body.unsent = encoded
+	body.unsent = encoded.Bytes()
 	return nil
+}
+
+// estimateEncodedSize allows for base64, and for the spare quarter that the encoder keeps in its buffer.
+func estimateEncodedSize(reads []keyRead) (size int) {
+	const fieldSize = 128
+	for index := range reads {
+		size += fieldSize + (len(reads[index].key)+len(reads[index].result.Value))*17/10
+	}
+	return size
 }
 
 // fetchGroup removes the next group from reads, and completes it.
