@@ -193,7 +193,7 @@ func (r *costRun) buildRecords(t *testing.T, genesis *wire.Genesis, groupSize in
 // drawKey deals the ranks to the modelled shards in turn. The simulated shards are spread evenly among those.
 func (r *costRun) drawKey() history.KeyIndex {
 	for stride := r.modelledShardCount / len(r.contents); ; {
-		rank := int(r.zipf.DrawRank(r.Random))
+		rank := r.zipf.DrawRank(r.Random)
 		if modelledShard := rank % r.modelledShardCount; modelledShard%stride == stride/3 {
 			return r.contents[modelledShard/stride].getKeyOfRank(rank / r.modelledShardCount)
 		}

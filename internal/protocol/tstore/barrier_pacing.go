@@ -62,9 +62,9 @@ func (e *readerRateEstimator) countReader(now time.Duration) {
 
 // getSharingInterval returns the interval that lets slotReaderCount readers share barriers of peerCount requests.
 func getSharingInterval(slotReaderCount, peerCount int) time.Duration {
-	count, peers := time.Duration(max(1, slotReaderCount)), time.Duration(peerCount)
-	busyInterval := min(peers*busyIntervalPerPeer, maxBusyInterval)
-	return min(busyInterval, busyInterval*count/busySlotReaderCount, groupclient.SlotDuration*readersPerPeer*peers/count)
+	busyInterval := min(time.Duration(peerCount)*busyIntervalPerPeer, maxBusyInterval)
+	fillTime := time.Duration(readersPerPeer*peerCount) * groupclient.SlotDuration / time.Duration(max(1, slotReaderCount))
+	return min(time.Duration(min(slotReaderCount, busySlotReaderCount))*busyInterval/busySlotReaderCount, fillTime)
 }
 
 // paceBarriers sets the start of the barrier that reader is about to join.
