@@ -72,3 +72,20 @@ Six gates were removed one at a time.
 an old program that starts during the finalization (CockroachDB 24670), an unavailable node that blocks it (CockroachDB 162303), a lower replica count (CockroachDB 98094),
 an old member's wrong state (etcd 20793), and an irreversible version (Kafka's KIP-1155).
 
+| Run | Result |
+|---|---|
+| 7,500 seeds with mixed programs: 4,000 plain, 1,000 with large buffers, 1,500 past the bound and 1,000 with an operator | No failure |
+| A simulated finalization with a tenth of the nodes old and blocked, under 200 requests a second, at 64, 256 and 1,024 nodes | Every shard had adopted the format after 2.1, 2.2 and 2.3 s. No request failed, and the slowest read took 39, 78 and 64 ms, at most 1 ms more than before the finalization. |
+| `TestRollingUpgradeUnderLoad`, six processes | Five runs of about 80 s passed. Four logged their histories' sizes, from 11,200 to 13,350 operations. |
+| A copy of the tree with a real format 8, with fields of six kinds in three types, and the example as format 9 | Format 7's golden file still matched. The simulator had assumed that clusters start at format 7, which is fixed. The larger `Write` also exceeded the decoder's limit on allocations, which a fuzz test reported. |
+
+The cost was timed in 30 alternating rounds on eight reserved cores of a busy machine. A message is encoded, decoded and dispatched. The table has the least and the median time in ns.
+The slowest rounds took up to twice as long as the fastest, so differences of under 10% say little. The number of allocations is the same in all three.
+
+| | Before | One format | Two formats, not finalized |
+|---|---|---|---|
+| A read request | 373, 455 | 389, 491 | 417, 527 |
+| A proposal of 1 KiB | 1,793, 2,334 | 1,837, 2,342 | 2,059, 2,798 |
+| Encoding its entry and disk record, and decoding it | 2,190, 2,666 | 2,123, 2,588 | 2,366, 3,066 |
+
+A whole read costs about 70 µs of CPU time on three nodes, and a write about 280 µs. No end-to-end comparison was run.
