@@ -64,6 +64,9 @@ probably because their ranges outgrew a reply. The full number at each site, wit
 | Equal sites, 1,024 nodes | 39, 39, 99 | 3.4 |
 | No zones, 20 s after the start, nothing blocked | 37, 34, 110 | 3.6 |
 
+The interval was a third of the distance in these tables. On 64 real nodes that left a median of 38.9 ms against the target of 39. Ignoring the busy processors' round trips in
+the interval gave 37.6, and 8 ms instead of 10 gave 37.3 (single runs). The latter adds about 0.2 requests a read in the simulator, where A3 was 3.2 to 3.8.
+
 **A3's margin is thin.** The site in the middle is in the nearest majority of both others, so its nodes that are in two groups get about 350 barrier requests a second, and no other member can replace them.
 
 A write's median is 200 to 250 ms, before and after: it crosses to its relay, the leader and a majority. A relay at the writer's site would save a hop, but triple the commands of a hot key. It was not built.

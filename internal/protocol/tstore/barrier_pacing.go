@@ -84,7 +84,10 @@ func (q *readQueue) paceBarriers(reader Reader) {
 		batcher.Interval = max(time.Duration(peerCount*len(q.nodes))*barrierIntervalPerPeer, minLocalBarrierInterval, getDistantBarrierInterval(distance))
 		return
 	}
-	intervalPerPeer := max(barrierIntervalPerPeer, roundTrip.GetMean()/peersPerRoundTrip)
+	intervalPerPeer := barrierIntervalPerPeer
+	if distance == 0 {
+		intervalPerPeer = max(intervalPerPeer, roundTrip.GetMean()/peersPerRoundTrip)
+	}
 	interval := min(max(time.Duration(peerCount)*intervalPerPeer, minBarrierInterval), maxBarrierInterval)
 	interval = min(interval*time.Duration(max(1, reader.SlotWidth)), maxWideSlotBarrierInterval)
 	// A read across sites has no time to spare.

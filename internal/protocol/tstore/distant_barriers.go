@@ -6,14 +6,14 @@ import (
 )
 
 // getDistantBarrierInterval returns the least interval between the barriers of a member whose nearest majority is at
-// distance. Each site runs barriers of its own, so they must be rarer than in one data center. The wait for one adds
-// about a sixth of distance to the median read.
+// distance. Each site runs barriers of its own, so they must be rarer than in one data center. The mean wait for one,
+// together with localLatency for the hops within the site, adds a fifth of distance to a read.
 func getDistantBarrierInterval(distance time.Duration) time.Duration {
-	const minInterval = 10 * time.Millisecond
+	const localLatency, minInterval = 2 * time.Millisecond, 8 * time.Millisecond
 	if distance == 0 {
 		return 0
 	}
-	return max(distance/3, minInterval)
+	return max(2*(distance/5-localLatency), minInterval)
 }
 
 // askFirstMembers sends the first round of b, which needs count other members.
