@@ -113,4 +113,5 @@ So the rule keeps A6, but the older rule for missing members does not.
 
 - The transport requests a lost fragment again after 10, 30 and 70 ms, and repeats a hello after 50 ms, at any distance. That costs duplicates, and was not measured.
 - With 10% blocked, one of the 100,000 attempts timed out at its coordinator in a few runs. The cause is not established.
+- Blocked members can move the nearest majority to a farther site until the group rotates. With a tenth of 96 nodes blocked at one site, that happened in two of four shards.
 - Readers that are all at one site load that site's members three times as much. That was not measured.

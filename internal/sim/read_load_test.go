@@ -85,6 +85,8 @@ type readRun struct {
 	errorCount     int
 	siteLatencies  [profileSiteCount][]time.Duration
 	writeLatencies []time.Duration
+	// onRead, unless nil, receives each read that counts.
+	onRead func(via wire.NodeID, key history.KeyIndex, latency time.Duration)
 }
 
 func startProfileFixture(t *testing.T, profile readProfile, seed uint64) *fixture {
@@ -132,6 +134,9 @@ func (r *readRun) startOperation() {
 	}, func(_ api.ReadResult, err error) {
 		if _, isUnblocked := slices.BinarySearch(r.nodes, via); !isUnblocked {
 			return
+		}
+		if r.onRead != nil {
+			r.onRead(via, key, r.Now()-startedAt)
 		}
 		site := r.GetMachine(via).Site
 		r.siteLatencies[site] = append(r.siteLatencies[site], r.Now()-startedAt)

@@ -5,15 +5,27 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
 
-// With these round trips, the nearest majority of even sites is at evenMajorityDistances.
-var (
-	continentalRoundTrips = []time.Duration{30 * time.Millisecond, 80 * time.Millisecond, 150 * time.Millisecond}
-	evenMajorityDistances = []time.Duration{30 * time.Millisecond, 30 * time.Millisecond, 80 * time.Millisecond}
-)
+var continentalRoundTrips = []time.Duration{30 * time.Millisecond, 80 * time.Millisecond, 150 * time.Millisecond}
+
+// getMajorityRoundTrip returns the round trip from via to the nearest majority of unblocked members of the group of key.
+func (r *readRun) getMajorityRoundTrip(via wire.NodeID, key history.KeyIndex) time.Duration {
+	members := r.GetNode(via).GetNodeStatus().Directory[wire.GetShard(sim.GetKeyName(key), r.Config.ShardCount)].Members
+	var distances []time.Duration
+	for _, member := range members {
+		if _, isUnblocked := slices.BinarySearch(r.nodes, member); isUnblocked {
+			distances = append(distances, r.Network.GetRoundTrip(via, member))
+		}
+	}
+	slices.Sort(distances)
+	// Every message also takes the time of one within a site.
+	return distances[len(members)/2] + time.Millisecond
+}
 
 func newSiteProfile(roundTrips ...time.Duration) readProfile {
 	return readProfile{nodeCount: 96, keyCount: 20_000, storedKeyCount: 2000, zipfExponent: 0.99, hasWrites: true, seconds: loadWindowSeconds, siteRoundTrips: roundTrips}
@@ -30,14 +42,18 @@ func TestReadAcrossSitesTakesOneRoundTrip(t *testing.T) {
 			t.Parallel()
 			profile := newSiteProfile(continentalRoundTrips...)
 			adjust(&profile)
-			result := startReadRun(t, profile, 1).measureReads()
+			run, ratios := startReadRun(t, profile, 1), [profileSiteCount][]float64{}
+			run.onRead = func(via wire.NodeID, key history.KeyIndex, latency time.Duration) {
+				site := run.GetMachine(via).Site
+				ratios[site] = append(ratios[site], float64(latency)/float64(run.getMajorityRoundTrip(via, key)))
+			}
+			result := run.measureReads()
 			if t.Log(result); result.errorCount > 0 || result.loadRatio > 4 {
 				t.Error("expected no error and a load ratio of at most 4")
 			}
-			for site, median := range result.siteMedians {
-				// Every message also takes the time of one within a site.
-				if limit := (evenMajorityDistances[site] + time.Millisecond) * 13 / 10; median > limit {
-					t.Errorf("the median at site %d is %v, expected at most %v", site, median, limit)
+			for site, siteRatios := range ratios {
+				if slices.Sort(siteRatios); siteRatios[len(siteRatios)/2] > 1.3 {
+					t.Errorf("the median read at site %d takes %.2f round trips to the nearest majority, expected at most 1.3", site, siteRatios[len(siteRatios)/2])
 				}
 			}
 		})
