@@ -133,3 +133,15 @@ func TestDrainRotatesWhileARemainingNonMemberIsNearlyFull(t *testing.T) {
 		f.require(len(probes.messages) > 0, "no probe had the size of the state")
 	}
 }
+
+// A group of 3 is established once all members hold an entry. With equally slow disks, the leader's sync is often the last.
+func TestIdleGroupIsEstablishedIfItsLeaderSyncsLast(t *testing.T) {
+	f := startSpanningFixture(t, 3)
+	for _, node := range f.ListNodes() {
+		f.GetMachine(node).Disk.Conditions.SyncLatency = simenv.Latency{Min: time.Millisecond, Max: 50 * time.Millisecond}
+	}
+	for range 10 {
+		f.rotate(1)
+		f.require(f.getDescriptor().IsEstablished, "epoch %d is not established", f.getEpoch())
+	}
+}

@@ -136,7 +136,7 @@ func (g *group) stepResponse(sender int, message *pb.Message, received *wire.Raf
 		g.leader.recordResponse(sender, received)
 		g.writeIDFloor.correctGenesisFloor(received.SentAt)
 	}
-	if g.raft.stepMessage(message); message.GetType() == pb.MsgAppResp {
-		g.handover.checkEstablished()
-	}
+	g.raft.stepMessage(message)
+	// The response to a heartbeat counts too, because this leader's own sync may end after the last response to an append.
+	g.handover.checkEstablished()
 }
