@@ -79,3 +79,8 @@ I started 74 machines, measured each for 15 s, and gave back the 10 with the mos
 - The slowest reads were at the onset of the attack, and waited for three or four silent members or relays in series, about 220 ms each.
 - **Wrong guess: that a measurement finds the good machines.** The best of 74, at 0.6% steal, had 28% a minute later. At any moment some machine had 40 to 70%.
   One stall of about a second in 4,900 generator-seconds made a run invalid, and the full size has 28,000.
+
+### An eighth, before the full size
+
+The listener, the clients' policy, the barriers' pacing and the disk's sync have changed since the quarter. Do they hold on slow machines, with a tunnel that
+may not carry segmentation offload, before a run that costs 25 times as much? 512 nodes and 25 million keys, with a minute of each attack, answer that.
