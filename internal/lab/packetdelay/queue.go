@@ -13,7 +13,7 @@ import (
 
 // The constants of linux/netfilter/nfnetlink_queue.h and linux/netfilter.h.
 const (
-	messagePacket       = unix.NFNL_SUBSYS_QUEUE<<8 | 0
+	messagePacket       = unix.NFNL_SUBSYS_QUEUE << 8
 	messageConfig       = unix.NFNL_SUBSYS_QUEUE<<8 | 2
 	messageVerdictBatch = unix.NFNL_SUBSYS_QUEUE<<8 | 3
 
