@@ -74,7 +74,6 @@
       ansible.builtin.set_fact:
         identity: "{{ inspection.stdout_lines[0] | from_json }}"
         program: "{{ inspection.stdout_lines[1] | from_json }}"
-        is_current: "{{ inspection.stdout_lines[2] == 'current' }}"
         cluster: "{{ hostvars.localhost.cluster }}"
 
     - name: Require the right cluster, and a program that runs its format
@@ -88,10 +87,9 @@
         quiet: true
       any_errors_fatal: true
 
-    - name: Group the pending nodes
+    - name: Group the nodes
       ansible.builtin.group_by:
-        key: "shiftkv_pending_{{ 'down' if identity.node_id in cluster.down_ids else 'running' }}"
-      when: not is_current
+        key: shiftkv_{{ 'current' if inspection.stdout_lines[2] == 'current' else 'pending_down' if identity.node_id in cluster.down_ids else 'pending_running' }}
       changed_when: false
 
 # These may be what keeps the cluster from sparing others.
@@ -106,10 +104,11 @@
       vars:
         awaits_readiness: false
 
-# Ansible spends time on each host that a task skips, so only a tenth of the nodes are the candidates for a batch.
+# Ansible spends time on each host that a task skips, so the candidates for a batch are only as many as a batch can have.
 - name: Restart the running nodes
   hosts: shiftkv:&shiftkv_pending_running
-  serial: 10%
+  serial: "{{ (groups.shiftkv | length / 50) | round(method='ceil') | int }}"
+  order: shuffle
   gather_facts: false
   any_errors_fatal: true
   vars_files: [defaults.yaml]
@@ -133,4 +132,8 @@
       ansible.builtin.debug:
         msg:
           status: "{{ upgrade_status.stdout_lines }}"
-          remaining_hosts: "{{ groups.shiftkv | zip(groups.shiftkv | map('extract', hostvars, 'is_current') | map('default', false)) | rejectattr('1') | map('first') | list }}"
+          remaining_hosts: "{{ groups.shiftkv | difference(groups.shiftkv_current | default([]) + restarted_hosts) | sort }}"
+      vars:
+        restarted_hosts: >-
+          {{ groups.shiftkv | map('extract', hostvars) | selectattr('readiness', 'defined') | rejectattr('restart', 'unreachable')
+          | rejectattr('readiness', 'failed') | map(attribute='inventory_hostname') | list }}

@@ -22,7 +22,3 @@
   delay: 1
   ignore_errors: true
   delegate_to: localhost
-
-- name: Record the result
-  ansible.builtin.set_fact:
-    is_current: "{{ restart is not unreachable and readiness is not failed }}"
