@@ -75,6 +75,7 @@ var adminTokenRoutes = []tokenRoute{
 	{method: "POST", target: "/v1/nodes/add", body: "{}"},
 	{method: "POST", target: "/v1/nodes/drain", body: "{}"},
 	{method: "POST", target: "/v1/nodes/undrain", body: "{}"},
+	{method: "POST", target: "/v1/nodes/check-stop", body: `{"ids": [0]}`, isHealth: true, placement: []string{`"ids":[0]`}},
 	{method: "POST", target: "/v1/nodes/reserve-stop", body: "{}"},
 	{method: "POST", target: "/v1/nodes/remove", body: "{}"},
 	{method: "POST", target: "/v1/nodes/rekey", body: "{}"},
