@@ -47,3 +47,19 @@ func TestWriteWhoseRaceOpensNoConnectionHasFailed(t *testing.T) {
 		}
 	})
 }
+
+// A node whose accept queue is full drops SYNs.
+func TestClientRacesNoConnectionAfterAReadWithoutAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startFakeNetwork(t, 100, func(receivedRequest) behaviour { return sendValue })
+		var dialCount atomic.Uint64
+		network.getDialDelay = func(int) time.Duration {
+			dialCount.Add(1)
+			return blockedDialDelay
+		}
+		network.runReads(5, 3*time.Second)
+		if racerCount := dialCount.Load() - network.client.GetCounters().Attempts; racerCount != hedging.RacersPerCall {
+			t.Errorf("5 reads dialed %d racers, expected only the %d of the first", racerCount, hedging.RacersPerCall)
+		}
+	})
+}

@@ -148,7 +148,7 @@ func (c *Call) Finish(now time.Duration) {
 	class.uplink.pendingSize -= c.bodySize * c.getPendingCount()
 	class.uplink.duplicateSize -= c.duplicateSize
 	class.isComparingDownloads = class.isComparingDownloads && !c.isComparing
-	if c.isAnswered {
+	if class.hasUnansweredCall = !c.isAnswered && !c.hasError; c.isAnswered {
 		return
 	}
 	if c.hasError {

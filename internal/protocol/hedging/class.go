@@ -25,6 +25,9 @@ type Class struct {
 	// No early hedge starts before backoffUntil.
 	backoffUntil time.Duration
 
+	// hasUnansweredCall is set if the last call to end had neither an answer nor an error.
+	hasUnansweredCall bool
+
 	stall    stallDetector
 	throttle throttle
 	waiters  waitQueue

@@ -17,8 +17,7 @@ const (
 // StartConnectionRace returns further nodes to connect to, once for each call. The owner calls it for an attempt that has had
 // no connection for ConnectionRaceDelay, sends the request only on the first TCP connection that opens, and closes the others.
 func (c *Call) StartConnectionRace(now time.Duration) (nodes []string) {
-	isCongested := now < c.class.backoffUntil || c.class.throttle.isActive(now)
-	if c.hasRaced || isCongested || c.round > lastEarlyRound {
+	if c.hasRaced || c.round > lastEarlyRound || c.suspectsOverload(now) {
 		return nil
 	}
 	c.hasRaced = true
@@ -29,6 +28,13 @@ func (c *Call) StartConnectionRace(now time.Duration) (nodes []string) {
 		}
 	}
 	return nodes
+}
+
+// suspectsOverload reports a sign that more than this attempt's node is in trouble. A saturated node drops SYNs too, once its
+// accept queue is full, and racers would keep it full.
+func (c *Call) suspectsOverload(now time.Duration) bool {
+	class := c.class
+	return c.failureCount > 1 || class.hasUnansweredCall || now < class.backoffUntil || class.throttle.isActive(now)
 }
 
 // RecordConnection counts a new connection for an attempt. If node is a racer, the attempt moves there, and counts as started
