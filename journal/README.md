@@ -292,7 +292,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Concurrent token creations blocked every action | fixed | [concurrent-creations-fill-catalog](bug-concurrent-creations-fill-catalog.md) |
 | A fast clock at `cluster init` expired every write | fixed | [creation-clock-expires-writes](bug-creation-clock-expires-writes.md) |
 | Reads timed out for up to 20 s after a NAT lost its state | fixed | [dead-idle-connections](bug-dead-idle-connections.md) |
-| A large write aborted its healthy hedge | open, in whole or in part | [exclusive-upload-keeps-slow-node](bug-exclusive-upload-keeps-slow-node.md) |
+| A large write aborted its healthy hedge | fixed | [exclusive-upload-keeps-slow-node](bug-exclusive-upload-keeps-slow-node.md) |
 | A token with an expiry could not salvage a restarted survivor | fixed | [expiring-token-blocks-salvage](bug-expiring-token-blocks-salvage.md) |
 | A part that fails while closing may count as complete | fixed | [failed-last-part-ends-import](bug-failed-last-part-ends-import.md) |
 | A large fetch hedged into its own full link | fixed | [fetch-hedges-into-full-link](bug-fetch-hedges-into-full-link.md) |
@@ -365,7 +365,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A killed backup left its temporary file | fixed | [killed-backup-leaves-file](bug-killed-backup-leaves-file.md) |
 | A late duplicate of a part left its start for the next import | fixed | [late-part-revives-old-start](bug-late-part-revives-old-start.md) |
 | Long Unicode names made `offboard` time out | fixed | [long-names-block-offboard](bug-long-names-block-offboard.md) |
-| On a slow uplink, concurrent writes failed because of their own hedges | open, in whole or in part | [medium-upload-hedges-starve-writes](bug-medium-upload-hedges-starve-writes.md) |
+| On a slow uplink, concurrent writes failed because of their own hedges | fixed | [medium-upload-hedges-starve-writes](bug-medium-upload-hedges-starve-writes.md) |
 | An approved stop left a group no member in a second zone | open, in whole or in part | [ok-to-stop-ignores-group-zones](bug-ok-to-stop-ignores-group-zones.md) |
 | A probe that another node answered misled two safety checks | fixed | [probe-answered-by-other-node](bug-probe-answered-by-other-node.md) |
 | Behind a load balancer, probes kept two lost uploads until the timeout | open, in whole or in part | [probes-keep-lost-uploads](bug-probes-keep-lost-uploads.md) |
@@ -388,20 +388,21 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | An election after a backward clock step delays the periodic scan | open, in whole or in part | [election-delays-scan](bug-election-delays-scan.md) |
 | A refill of small values needs peer TCP | open, in whole or in part | [large-inventory-needs-tcp](bug-large-inventory-needs-tcp.md) |
 | A restart after a refill forgot the ranges to repeat | fixed | [restart-forgets-refill-repeat](bug-restart-forgets-refill-repeat.md) |
-| Reads of a lost shard spend the retries of other reads | open, in whole or in part | [lost-shard-spends-retries](bug-lost-shard-spends-retries.md) |
-| A throttled read does not hedge | open, in whole or in part | [throttled-read-does-not-hedge](bug-throttled-read-does-not-hedge.md) |
+| Reads of a lost shard spend the retries of other reads | fixed | [lost-shard-spends-retries](bug-lost-shard-spends-retries.md) |
+| A throttled read does not hedge | fixed | [throttled-read-does-not-hedge](bug-throttled-read-does-not-hedge.md) |
 | The periodic scan of an idle shard was slower than its period | fixed | [scan-credit-lost](bug-scan-credit-lost.md) |
 | A salvage with a large fallback could not succeed | fixed | [salvage-proof-expires-during-fallback](bug-salvage-proof-expires-during-fallback.md) |
 | A few seeds fail the coverage check because they store no object | fixed (a false alarm of the simulator) | [seed-has-nothing-to-relocate](bug-seed-has-nothing-to-relocate.md) |
 | On saturated processors, settlements kept repeating their copies | fixed | [settlement-repeats-every-copy](bug-settlement-repeats-every-copy.md) |
 | A slow node held a read of up to 32 KiB | fixed | [slow-node-holds-medium-read](bug-slow-node-holds-medium-read.md) |
 | A slow node held concurrent reads for 4 s | fixed | [slow-node-holds-concurrent-reads](bug-slow-node-holds-concurrent-reads.md) |
-| A read fails if its hedge reaches a second slow node | open, in whole or in part | [second-slow-node-ends-hedging](bug-second-slow-node-ends-hedging.md) |
+| A read fails if its hedge reaches a second slow node | fixed | [second-slow-node-ends-hedging](bug-second-slow-node-ends-hedging.md) |
 | Saturated nodes got more hedges | fixed | [saturated-nodes-get-more-hedges](bug-saturated-nodes-get-more-hedges.md) |
 | The JavaScript client hedged too early after a probe | fixed | [js-hedges-early-after-probe](bug-js-hedges-early-after-probe.md) |
 | Node.js kept downloading after an abort | fixed | [node-ignores-abort-after-gc](bug-node-ignores-abort-after-gc.md) |
-| A lost probe delays the hedge of a slow download | open, in whole or in part | [lost-link-probe-delays-read](bug-lost-link-probe-delays-read.md) |
+| A lost probe delays the hedge of a slow download | fixed | [lost-link-probe-delays-read](bug-lost-link-probe-delays-read.md) |
 | Hedges of concurrent calls fill the client's slow link | open, in whole or in part | [own-hedges-fill-slow-link](bug-own-hedges-fill-slow-link.md) |
+| Browsers behind one full link take it for an outage | open, in whole or in part | [browsers-fill-shared-link](bug-browsers-fill-shared-link.md) |
 | A periodic gap in the survey gauges kept alerts pending | fixed | [survey-gap-silences-alerts](bug-survey-gap-silences-alerts.md) |
 | An interrupted part took the start of its import with it | fixed | [terminated-reading-part-loses-start](bug-terminated-reading-part-loses-start.md) |
 | A restore that could not print its result was repeated | fixed | [unprinted-result-repeats-restore](bug-unprinted-result-repeats-restore.md) |

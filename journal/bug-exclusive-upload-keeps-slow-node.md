@@ -1,6 +1,6 @@
 # A large write aborted its healthy hedge
 
-Fixed, except for uploads of over 5 s through a load balancer. An independent test of the write fixes found it: `check2-writes-exclusive-upload-keeps-slow-node`. [The fix for slow uplinks](bug-upload-hedges-starve-write.md) caused it.
+Fixed. An independent test of the write fixes found it: `check2-writes-exclusive-upload-keeps-slow-node`. [The fix for slow uplinks](bug-upload-hedges-starve-write.md) caused it.
 
 **Symptom and cause.** At 3 Mbit/s, a write of 1 MiB failed at a flooded node, or at a paused one behind a load balancer. Its URL still answered probes, so the client aborted the hedge after 2 s.
 
@@ -12,7 +12,7 @@ Below about 1.8 Mbit/s, the write still failed. Keeping the newer upload would o
 
 **Cost.** On a slow uplink, a write takes about 1.5 s longer. A node keeps a map entry for each large write in progress.
 
-**Still open.** A load balancer sends a probe to any node, so attempts at one URL cannot be compared. Below about 1.8 Mbit/s, a write of 1 MiB whose first node is paused or flooded then fails, with a true outcome.
+**Third fix.** A load balancer sends a probe to any node, so attempts at one URL cannot be compared. [The newer upload](client-transfers.md) is then kept.
 
 **Tests.** `TestSlowHedgeOutlastsAFloodedNode`, `TestSlowUploadWithMoreProgressIsKept`, their twins in `sdk/js/test/slow-network.test.ts`, and `TestProbeReportsTheProgressOfAnUpload`.
-`TestVerySlowHedgeIsKeptIfProbesReportNoProgress` is expected to fail.
+`TestVerySlowHedgeIsKeptIfProbesReportNoProgress` covers the third fix.

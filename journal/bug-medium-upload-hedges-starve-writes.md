@@ -1,6 +1,6 @@
 # On a slow uplink, concurrent writes failed because of their own hedges
 
-Fixed, except on very slow links through a load balancer. An independent test of the clients found it: `test3-clients-medium-upload-hedges-starve-writes`.
+Fixed. An independent test of the clients found it: `test3-clients-medium-upload-hedges-starve-writes`.
 
 **Symptom.** 12 writes of 60,000 bytes need 6 s at 1 Mbit/s. They made up to 100 attempts, and up to half failed.
 
@@ -11,7 +11,6 @@ At first, 4 times the last upload's duration bounded that delay. One early answe
 
 **Cost.** If a hedge is lost too, its write and other unanswered ones can wait 2 s longer for their next attempt. Hedged writes from 16 KiB on send probes.
 
-**Open.** A load balancer [hides an upload's progress](bug-exclusive-upload-keeps-slow-node.md). Through one, about 1 in 3 JavaScript writes of 60,000 bytes still fails at 128 kbit/s.
-In the test's model, such a write makes 4 uploads instead of 2, because the client takes an upload without reported progress for [a lost one](bug-probes-keep-lost-uploads.md). Without those repetitions, the three JavaScript tests of lost uploads fail.
+**Through a load balancer,** 1 in 3 JavaScript writes of 60,000 bytes still failed at 128 kbit/s, until [repeated uploads waited longer](client-transfers.md).
 
-**Tests.** `TestConcurrentMediumWritesAreSavedOverASlowLink`, `TestConcurrentMediumWritesHedgeOnAFastLink`, and `sdk/js/test/shared-link.test.ts`, whose case of 128 kbit/s through a load balancer is expected to fail.
+**Tests.** `TestConcurrentMediumWritesAreSavedOverASlowLink`, `TestConcurrentMediumWritesHedgeOnAFastLink`, and `sdk/js/test/shared-link.test.ts`.

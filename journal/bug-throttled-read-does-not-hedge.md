@@ -1,6 +1,6 @@
 # A throttled read does not hedge
 
-Open, in part. **Found by** an independent test of the clients' throttle, with the Go client, 100 scripted nodes and virtual time.
+Fixed. **Found by** an independent test of the clients' throttle, with the Go client, 100 scripted nodes and virtual time.
 
 **Symptom.** The first throttle withheld reads that a healthy cluster would have answered. The table has the share of reads that missed 2 s, with round trips of
 10 and 150 ms. The client before the throttle missed none of the first four rows.
@@ -29,8 +29,8 @@ Reads of blocked keys time out too, if their first node is blocked and the hedge
 at such keys, its other reads missed 4.1% or 24% with the first throttle. The changes above left 0.25% or 1.6%. An error response now also refills the balance of a client that is not throttled,
 which leaves 0.14% or 0.34%, and at most 0.03% at 150 ms. The client before the throttle missed at most 0.06%.
 
-**What is open.** After an outage of over 4 s, a read gets one or two probes and no hedge. It misses 2 s if they reach blocked nodes, or if the probe is late and the
-round trip long. A small app cannot tell that outage from a link that its neighbours fill, where the hedges sustain the collapse.
+**The last cause.** After an outage of over 4 s, a read got one or two probes and no hedge. [Timeouts without any contact](client-stalls.md) now activate no throttle.
+Timeouts on connections that open still do, as behind a proxy that accepts and never answers, and so do those of a distant client that reads mostly blocked keys. Neither was measured again.
 
-**Tests.** `TestPauseOrShortOutageWithholdsNoLaterRead` and `TestConcurrentReadsAfterALastingOutageAreAnsweredInTime` fail without the fixes, as do their JavaScript
-equivalents. `TestFirstReadAfterALastingOutageHedgesAroundBlockedNodes` is an expected failure.
+**Tests.** `TestPauseOrShortOutageWithholdsNoLaterRead`, `TestConcurrentReadsAfterALastingOutageAreAnsweredInTime`, `TestFirstReadAfterALastingOutageHedgesAroundBlockedNodes`,
+their JavaScript equivalents, and the `outage` cases of `TestPolicyMatrix`.

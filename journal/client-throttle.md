@@ -82,7 +82,6 @@ In four of the six new runs, goodput is under 10% for 2 s or more after the onse
 With a last burst of four times, on 4 cores for the generator, the worst 2 s had 692, 0 and 1,282 reads/s before, 1,426, 477 and 1,779 with the clients' changes alone, and 2,834, 506 and 1,324
 with the nodes' too. Only the first and third of the last list were valid, with an A9 of 105 and 136%, and an A7 of 2.6 and 3.8 s. So the gain of the nodes' changes alone is not established there.
 
-## Racing connections: not built
+## Later changes
 
-A cold reader could send one SYN, three more after 100 ms, and its request only on the first connection. In the model that lowers its p99.9 from 1,058 to 409 ms, and blocked phones at 60% load
-miss 0 reads instead of 250 to 400. But a flood at 70% then misses 14,300 of 18,500 instead of 9,900, with the throttle in place, so it still deepens a collapse.
+[A stall detector](client-stalls.md) acts before the throttle, and an outage no longer activates it. [Racing connections](connection-race.md) first lost in the model: a flood at 70% missed 14,300 of 18,500 reads instead of 9,900.
