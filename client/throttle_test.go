@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 func reportClusterOverload(retryAfter string) behaviour {
@@ -215,6 +216,25 @@ func TestFirstReadAfterALastingOutageHedgesAroundBlockedNodes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFirstReadAfterLastingTimeoutsOnOpenConnectionsHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var firstAnsweredIndex atomic.Int64
+		firstAnsweredIndex.Store(math.MaxInt64)
+		network := startFakeNetwork(t, 100, func(request receivedRequest) behaviour {
+			if int64(request.index) < firstAnsweredIndex.Load() {
+				return dropRequest
+			}
+			return sendValue
+		})
+		network.runReads(24, 500*millisecond)
+		firstAnsweredIndex.Store(int64(len(network.getRequests()) + 2))
+		ctx, cancel := context.WithTimeout(t.Context(), network.readTimeout)
+		defer cancel()
+		_, err := network.client.Get(ctx, "key")
+		knownbug.ExpectFailure(t, "bug-throttled-read-does-not-hedge", err)
+	})
 }
 
 func TestStalledClientSendsProbesInsteadOfEveryRead(t *testing.T) {

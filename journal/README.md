@@ -389,7 +389,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A refill of small values needs peer TCP | open, in whole or in part | [large-inventory-needs-tcp](bug-large-inventory-needs-tcp.md) |
 | A restart after a refill forgot the ranges to repeat | fixed | [restart-forgets-refill-repeat](bug-restart-forgets-refill-repeat.md) |
 | Reads of a lost shard spend the retries of other reads | fixed | [lost-shard-spends-retries](bug-lost-shard-spends-retries.md) |
-| A throttled read does not hedge | fixed | [throttled-read-does-not-hedge](bug-throttled-read-does-not-hedge.md) |
+| A throttled read does not hedge | open, in whole or in part | [throttled-read-does-not-hedge](bug-throttled-read-does-not-hedge.md) |
 | The periodic scan of an idle shard was slower than its period | fixed | [scan-credit-lost](bug-scan-credit-lost.md) |
 | A salvage with a large fallback could not succeed | fixed | [salvage-proof-expires-during-fallback](bug-salvage-proof-expires-during-fallback.md) |
 | A few seeds fail the coverage check because they store no object | fixed (a false alarm of the simulator) | [seed-has-nothing-to-relocate](bug-seed-has-nothing-to-relocate.md) |

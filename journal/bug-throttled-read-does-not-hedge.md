@@ -1,6 +1,6 @@
 # A throttled read does not hedge
 
-Fixed. **Found by** an independent test of the clients' throttle, with the Go client, 100 scripted nodes and virtual time.
+Fixed for an outage of the link. **Found by** an independent test of the clients' throttle, with the Go client, 100 scripted nodes and virtual time.
 
 **Symptom.** The first throttle withheld reads that a healthy cluster would have answered. The table has the share of reads that missed 2 s, with round trips of
 10 and 150 ms. The client before the throttle missed none of the first four rows.
@@ -30,7 +30,8 @@ at such keys, its other reads missed 4.1% or 24% with the first throttle. The ch
 which leaves 0.14% or 0.34%, and at most 0.03% at 150 ms. The client before the throttle missed at most 0.06%.
 
 **The last cause.** After an outage of over 4 s, a read got one or two probes and no hedge. [Timeouts without any contact](client-stalls.md) now activate no throttle.
-Timeouts on connections that open still do, as behind a proxy that accepts and never answers, and so do those of a distant client that reads mostly blocked keys. Neither was measured again.
+
+**Still open.** Timeouts on connections that open still do, because they look like a full link or a saturated cluster, as behind a proxy that accepts and never answers, and so do those of a distant client that reads mostly blocked keys. Neither was measured again.
 
 **Tests.** `TestPauseOrShortOutageWithholdsNoLaterRead`, `TestConcurrentReadsAfterALastingOutageAreAnsweredInTime`, `TestFirstReadAfterALastingOutageHedgesAroundBlockedNodes`,
-their JavaScript equivalents, and the `outage` cases of `TestPolicyMatrix`.
+their JavaScript equivalents, and the `outage` cases of `TestPolicyMatrix`. `TestFirstReadAfterLastingTimeoutsOnOpenConnectionsHedges` is an expected failure.
