@@ -146,3 +146,16 @@ No single change does, because the first four parts are already 219.
 
 Together they give about 310, and a two-level page table the rest. Each touches the rules that keep data or S5 safe,
 so they need a design of their own.
+
+### A second look
+
+Nothing was built, because no simple change is left. The figures are calculated.
+
+| Option | Verdict |
+|---|---|
+| Compress the snapshot | Its items are already coded as differences. What remains is digests, seeds, holders, IDs and fingerprints, which are random. |
+| Delta objects alone, or old results in objects alone | 408 or 468 KB/s. Either changes the rules of durability or of S5, and still misses the gate. |
+| Count the 16 copies of each value as write traffic | 82 KB/s less on paper, and not one byte less on a link. |
+| An epoch of 120 s | About 430 KB/s, which misses too. |
+
+538 KB/s is 4.3 Mbit/s, and the writes' own appends bring a node about 230 KB/s at that rate. More nodes are the remedy that exists: 16,384 meet the gate with five times the keys.
