@@ -30,7 +30,15 @@ Each request touched nearly every page, and the pages of a shard were rewritten 
 | 1,024 as batched puts, which allow for each other's bytes before they hedge | 3.5 (7.6), and 13.2 (69) in a slower series | The busiest of 32 nodes peaked at 170 MiB instead of 114. |
 | **512 as batched puts** | 900 values on 256 simulated nodes with 10% blocked: 11,653 to 4,121 syncs, in the same time | 119 MiB instead of 88, on a smaller input |
 
-RESULTSB
+Together, in three alternating runs with 100,000 keys of 1 KB on 3 nodes of an idle 32-core machine. The new version also takes 10 processors there instead of 2.
+
+| Seconds | `c3d337a` | New |
+|---|---|---|
+| `import` | 5.3; 5.5; 6.5 | 3.2; 3.0; 3.7 |
+| `import` over the same keys | 8.1; 8.3; 8.1 | 3.1; 3.2; 3.3 |
+| `backup restore` | 5.5; 5.7; 5.6 | 2.9; 3.1; 3.3 |
+
+On 32 nodes that share 8 cores, single runs of the three took 10 (55), 12 (65) and 10 (56).
 
 ## What remains
 

@@ -46,6 +46,8 @@ The second column has these changes, the single fsync, and a cheaper HTTP parser
 | CPU of all nodes for each read, ms | 43.5; 40.2; 45.7 | 36.1; 34.7; 35.3 |
 | Packets for each read | 627; 652; 697 | 626; 627; 625 |
 
+In `insider` itself, shortened to 15 s of attack with pregenerated keys, the median write was 116; 115; 124 ms at `c3d337a`, and 58; 56; 57 ms after. All six runs were valid, and no read missed.
+
 With groups of 17, a batch for each 5 members had 3 writes. The median fell from 93 to 36 ms, but a write cost 11% more CPU time, so a batch has at least 5.
 
 ### Not built
@@ -58,7 +60,14 @@ With groups of 17, a batch for each 5 members had 3 writes. The median fell from
 
 ## Three nodes at saturation
 
-RESULTS3
+**The target is missed.** Three alternating runs on an idle 32-core machine, with one load generator. The new version also has a cheaper HTTP layer and segmented sends, and by default takes 10 processors there instead of 2.
+
+| | `c3d337a` | New | Ratio of the medians |
+|---|---|---|---|
+| Writes a CPU-second, `GOMAXPROCS=2` | 3,450; 3,321; 3,144 | 4,447; 4,179; 3,714 | 1.26 |
+| Writes/s | 15,347; 14,785; 13,488 | 19,263; 17,888; 16,555 | 1.21 |
+| Writes a CPU-second, default processors | 3,178; 3,197; 3,321 | 3,542; 3,389; 3,513 | 1.10 |
+| Writes/s | 13,855; 13,702; 15,231 | 23,200; 21,790; 19,996 | 1.57 |
 
 | Change | Gain alone |
 |---|---|
