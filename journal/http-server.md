@@ -1,5 +1,7 @@
 # The HTTP server: fasthttp for HTTP/1.1, net/http for HTTP/2
 
+The listener now uses only the parser of fasthttp. [request-overhead.md](request-overhead.md) says why.
+
 ## Problem
 
 A whole 1 KB read should cost under 50 µs of server CPU, and net/http alone was known to cost 35 to 45 µs.

@@ -3,7 +3,7 @@
 The method and the final figures are in [docs/performance.md](../docs/performance.md). Figures here are operations for each
 server CPU-second at 3 nodes. Single changes were measured once, mostly with three clusters side by side on separate cores.
 Two such clusters with the same write path gave 1,932 and 2,359, so **a difference under 20% is not established.**
-[The second round](#the-second-round) is at the end.
+[The second round](#the-second-round) is at the end, and [request-overhead.md](request-overhead.md) has the third.
 
 ## Roofline
 
