@@ -71,6 +71,18 @@ the interval gave 37.6, and 8 ms instead of 10 gave 37.3 (single runs). The latt
 
 A write's median is 200 to 250 ms, before and after: it crosses to its relay, the leader and a majority. A relay at the writer's site would save a hop, but triple the commands of a hot key. It was not built.
 
+## Real processes
+
+`insider-zones.yaml` at 64 nodes on 8 reserved cores, with an epoch of 12 s, 3,000 keys and an attack of 12 s. One valid run of each. "Before" is the same code with every distance taken as zero.
+Medians include the client. **It was not run at 256 nodes.**
+
+| | Median read in the attack, ms | Warm p99.9, worst 5 s | Missed reads | Median write, ms | CPU a read | A3 |
+|---|---|---|---|---|---|---|
+| Before | 226, 238, 214 | 1,573 ms | 1 | 196, 237, 236 | 908 µs | 2.0 |
+| After | 37, 37, 98 | 840 ms | 0 | 220, 250, 244 | 1,155 µs | 2.5 |
+
+With another 10% blocked every 3 s, or every 200 ms, no read or write missed at 64 nodes. The second attack ended the preference for near members, and the medians rose to 91, 140 and 173 ms.
+
 ## Probing
 
 I expected the secret order to be enough. But a read now tests one of 9 members instead of one of 27, at three sites at once, which gives nine times the information (calculated).
