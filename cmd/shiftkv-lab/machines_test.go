@@ -141,3 +141,12 @@ func TestRunWithALateGeneratorIsStoppedAndStillChecked(t *testing.T) {
 		t.Errorf("the report is %s after %d s with %+v, expected an invalid run of under 60 s with a checked history", result.Status, result.Timeline.SecondCount, result.History)
 	}
 }
+
+func TestScheduleWaitsForAMachineThatIsPreparedLate(t *testing.T) {
+	t.Parallel()
+	machines := startMachines(t, severalMachinesScenario, time.Second, "--allow-invalid")
+	requireSuccess(t, machines[1].command.Process.Signal(syscall.SIGSTOP))
+	time.Sleep(14 * time.Second) // The startup phase would be over.
+	requireSuccess(t, machines[1].command.Process.Signal(syscall.SIGCONT))
+	waitForReport(t, machines, 0, "PASSED")
+}

@@ -72,7 +72,7 @@ func newRunCommand() *cobra.Command {
 	set.StringSliceVar(&flags.hosts.load, "load-machines", nil, "further machines that send all of the load and run no nodes")
 	set.StringSliceVar(&flags.hosts.flood, "flood-machines", nil, "further machines that send all floods and nothing else")
 	set.IntVar(&flags.machineIndex, "machine-index", 0, "index of this machine in --machines, --target-machines, --load-machines and --flood-machines, in this order")
-	set.StringVar(&flags.startTime, "start-time", "", "start of the schedule on all machines, in Unix seconds or RFC 3339")
+	set.StringVar(&flags.startTime, "start-time", "", "earliest start of the schedule on all machines, in Unix seconds or RFC 3339")
 	set.StringVar(&flags.nextProgram, "next-program", "", "shiftkv-lab of the next format, for a scenario with upgrade")
 	set.BoolVar(&flags.allowsInvalidRun, "allow-invalid", false, "with --machines, continue a run that its machines are too slow for")
 	command.MarkFlagsRequiredTogether("machines", "machine-index", "start-time")

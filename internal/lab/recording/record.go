@@ -22,6 +22,8 @@ type Record struct {
 	MachineCount int    `json:"machine_count"`
 	// ShardCount is set on machine 0 once it has taken the snapshot.
 	ShardCount int `json:"shard_count"`
+	// ScheduleStart is set once several machines have agreed on it.
+	ScheduleStart *time.Time `json:"schedule_start,omitempty"`
 	// RestartCount counts the times that the harness was started again on this machine.
 	RestartCount int `json:"restart_count"`
 	// SavedAt is the last time that the harness is known to have been running.

@@ -23,7 +23,8 @@ const (
 	// warmUpDuration is the least load before the baseline, which opens the clients' connections.
 	warmUpDuration = 2 * time.Second
 	// sweepMargin keeps every read of the sweep within the attack.
-	sweepMargin = 2 * time.Second
+	sweepMargin      = 2 * time.Second
+	progressInterval = 10 * time.Second
 )
 
 func (r *runner) getScheduleEnd() time.Time {
@@ -36,7 +37,7 @@ func (r *runner) getScheduleEnd() time.Time {
 	if r.Scenario.Workload.CapacityShare > 0 {
 		length += schedule.Calibration
 	}
-	return r.StartTime.Add(length)
+	return r.getScheduleStart().Add(length)
 }
 
 // runPhase calls step with length as its timeout.
@@ -133,6 +134,9 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 	}
 	if r.generator != nil {
 		r.loadGenerator.Store(r.generator)
+		if r.Topology.IsMultiMachine() {
+			r.repeatInBackground(ctx, progressInterval, r.logProgress)
+		}
 		load.Go(func() { r.generator.RunLoad(ctx) })
 		load.Go(func() { r.generator.RunShardFlood(ctx, snapshot.GetShardCount()) })
 	}
@@ -187,6 +191,12 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 	}
 	timing.SleepUntil(ctx, r.phaseEnd)
 	return ctx.Err()
+}
+
+// logProgress shows a collapse while the run lasts, and which generators have it.
+func (r *runner) logProgress() {
+	readCount, failedCount := r.generator.GetReadCounts()
+	r.logger.Printf("%d of %d reads have failed; the generator's lag is %v at p99.9", failedCount, readCount, r.generator.GetLag())
 }
 
 func newInterval(start, end time.Time) report.Interval {

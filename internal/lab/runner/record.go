@@ -40,6 +40,9 @@ func (r *runner) openRecord(context.Context) error {
 		}
 	}
 	record, err := r.Output.ReadRecord()
+	if record.RunID == runID {
+		r.scheduleStart.Store(record.ScheduleStart)
+	}
 	switch {
 	case err != nil && !errors.Is(err, os.ErrNotExist):
 		return err

@@ -36,7 +36,7 @@ import (
 type Options struct {
 	Scenario scenario.Scenario
 	Topology topology.Topology
-	// StartTime is the origin of the schedule. On several machines it must be equal on all of them.
+	// StartTime is the earliest start of the schedule. On several machines it must be equal on all of them.
 	StartTime time.Time
 	// Output and DataDirectory are absolute. The nodes' files are in a new subdirectory of DataDirectory.
 	Output        recording.Directory
@@ -77,6 +77,8 @@ type runner struct {
 	// abortRun sets abortedAt, and cancels the phases.
 	abortRun  func(cause error)
 	abortedAt atomic.Pointer[time.Time]
+	// scheduleStart is nil until the machines have agreed on it.
+	scheduleStart atomic.Pointer[time.Time]
 	// phaseEnd is the end of the latest phase.
 	phaseEnd time.Time
 	// background has the goroutines that end with the context of the phases.
@@ -103,7 +105,7 @@ func Run(parent context.Context, options Options) (err error) {
 		options.Topology = options.Topology.EnableTLS()
 	}
 	r := &runner{
-		Options: options, logger: log.New(options.Progress, "", log.Ltime), phaseEnd: options.StartTime,
+		Options: options, logger: log.New(options.Progress, "", log.Ltime),
 		localNodes: options.Topology.GetLocalNodes(), processes: map[wire.NodeID]*supervisor.Process{},
 	}
 	ctx, cancel := context.WithCancelCause(parent)
@@ -120,7 +122,7 @@ func Run(parent context.Context, options Options) (err error) {
 	}()
 	for _, setUp := range []func(context.Context) error{
 		r.openRecord, r.startValidityMonitor, r.createCluster, r.configureClientTLS, r.openFirewall, r.startZoneDelays,
-		r.createGenerator, r.startClockMeasurement, r.startNodes, r.startScrapes,
+		r.createGenerator, r.startClockMeasurement, r.waitForStart, r.startNodes, r.startScrapes,
 	} {
 		if err := setUp(ctx); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
@@ -248,14 +250,8 @@ func (r *runner) createGenerator(context.Context) error {
 	return err
 }
 
-func (r *runner) startNodes(ctx context.Context) error {
+func (r *runner) startNodes(context.Context) error {
 	r.admin = newAdminPool(r.localNodes, r.cluster.GetToken())
-	if r.Topology.IsMultiMachine() {
-		r.logger.Printf("the schedule runs from %s to %s", r.StartTime.Format(time.RFC3339), r.getScheduleEnd().Format(time.RFC3339))
-	}
-	if !timing.SleepUntil(ctx, r.StartTime) {
-		return ctx.Err()
-	}
 	// The nodes inherit this, so these signals cannot kill a process that has not installed its handlers yet.
 	signal.Ignore(labnode.SignalFreezeLayout, labnode.SignalToggleProfile)
 	r.logger.Printf("starting %d of %d nodes", len(r.localNodes), r.Scenario.NodeCount)

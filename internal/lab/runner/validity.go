@@ -57,8 +57,8 @@ func (r *runner) startValidityMonitor(ctx context.Context) error {
 
 func (r *runner) monitorValidity(ctx context.Context, figures report.MachineFigures) {
 	schedule, machineCount, hasListedMachines := r.Scenario.Schedule, r.Exchange.GetMachineCount(), false
-	attackEnd := r.getScheduleEnd().Add(-schedule.FinalRead - schedule.Recovery)
-	for nextAt := time.Now(); nextAt.Add(abortDelay+figuresInterval).Before(attackEnd) && timing.SleepUntil(ctx, nextAt); nextAt = time.Now().Add(figuresInterval) {
+	getAttackEnd := func() time.Time { return r.getScheduleEnd().Add(-schedule.FinalRead - schedule.Recovery) }
+	for nextAt := time.Now(); nextAt.Add(abortDelay+figuresInterval).Before(getAttackEnd()) && timing.SleepUntil(ctx, nextAt); nextAt = time.Now().Add(figuresInterval) {
 		r.reportProblem(r.Exchange.PublishValue(figuresName, r.updateFigures(figures)))
 		table := r.obtainTable(ctx)
 		reason := report.ForecastInvalidRun(table.Machines, machineCount)

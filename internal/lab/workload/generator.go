@@ -59,6 +59,8 @@ type Generator struct {
 	readers []*readerApps
 	writers *writerClients
 	lag     lagHistogram
+	// These count the reads that have ended.
+	readCount, failedReadCount atomic.Int64
 
 	// attackStart is nil until it is known.
 	attackStart    atomic.Pointer[time.Time]
@@ -144,6 +146,11 @@ func (g *Generator) GetReadAttemptCounts() (madeCount, preventedCount int64) {
 	return madeCount, preventedCount
 }
 
+// GetReadCounts returns the reads that have ended, and those of them that got no answer.
+func (g *Generator) GetReadCounts() (readCount, failedCount int64) {
+	return g.readCount.Load(), g.failedReadCount.Load()
+}
+
 // getProcessID returns 28 bits that no other generator process of the run has.
 func (g *Generator) getProcessID() uint64 {
 	return uint64(g.config.Index)<<12 | uint64(g.config.RestartCount)
@@ -176,7 +183,9 @@ func (g *Generator) readKey(ctx context.Context, reader zonedClient, key history
 		operation.Outcome, err = history.OutcomeNotFound, nil
 	default:
 		operation.Outcome = history.OutcomeError
+		g.failedReadCount.Add(1)
 	}
+	g.readCount.Add(1)
 	g.config.Recorder.Record(operation)
 	if err == nil && key <= g.keys.GetHotKey() {
 		g.getKnownVersion(key).Store(item.Version)
