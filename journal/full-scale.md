@@ -84,3 +84,13 @@ I started 74 machines, measured each for 15 s, and gave back the 10 with the mos
 
 The listener, the clients' policy, the barriers' pacing and the disk's sync have changed since the quarter. Do they hold on slow machines, with a tunnel that
 may not carry segmentation offload, before a run that costs 25 times as much? 512 nodes and 25 million keys, with a minute of each attack, answer that.
+
+At `d4d9d716`, seed 503, on 25 machines with 5 generators, it **failed, and was invalid**: the hosts took 24% of the median machine, an hour after they had taken 5%. It used 27 core-hours.
+
+- **The harness's fault.** The data took 55 to 163 s instead of 65, so some machines started their nodes over a minute late. The snapshot was then late too, and the block
+  began while shard 3 was still on a group that the attacker knew. That shard was down for the block's minute, with explicit errors: 141,000 of the 199,000 misses.
+  The machines now agree on the start once all have their data.
+- One generator had 55 to 70% steal, lagged by 3.6 s, and opened up to 9,000 connections a second. It recovered by itself, unlike those of `c3d337a`.
+  The other shards' misses are probably its own, but the report did not count misses by generator. Each generator now logs them.
+- No read missed in the last 35 s of the flood, at a median of 60 to 100 ms. No answer was wrong in 3.6 million operations.
+- While the shard was down, every generator opened four times as many connections as before.
