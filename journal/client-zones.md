@@ -25,6 +25,11 @@ Every repeat goes to the zone that its call has tried least. After three losses 
 | Block, cold Go readers | 1; 296; 1,642 | 0; 239; 749 |
 | Block, cold browsers | 0; 420; 1,703 | 0; 391; 1,348 |
 
+## Real nodes
+
+One valid run of 48 nodes, with zones 30, 80 and 150 ms apart, blocked all nodes of the farthest zone for 15 s. None of 78,000 reads missed, that zone's readers included, and p99.9 was 440 ms during the attack.
+The median was 39 ms in the two near zones, and 115 ms in the third. No run without zones was made for comparison.
+
 ## Limits
 
 A client's first reads go to any zone. Readers that are all near one of three zones give its nodes three times their share of client requests. A list with over 16 zones counts as one.

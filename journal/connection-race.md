@@ -39,7 +39,8 @@ With 100 ms, the race also fired on a full link's queue, and `slow-link-recovery
 
 **Wrong guess:** I took a SYN for free. A saturated node's accept queue is full, so it drops SYNs, every read races, and the racers keep the queue full. The model has no such queue.
 With a handshake for each read at ten times the capacity, the clients dialed 17 to 22 times the capacity instead of 13 to 14, and [goodput fell](client-stalls.md#real-nodes).
-So a client whose last call had no answer does not race. Also excluding a client with another overdue call made three cases of the model miss reads.
+So a client whose last call had no answer does not race. On 32 nodes that cut the races of such a burst from 12,400 to 2,900 and 3,800. Its effect on goodput is not established,
+because that machine was busy, and the old client too ranged from 0 to 490 reads a second. Also excluding a client with another overdue call made three cases of the model miss reads.
 
 ## Browsers
 
