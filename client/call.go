@@ -11,8 +11,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 )
 
-// An attempt outlasts a call with a short deadline, so that it does not close a healthy connection.
-const minAttemptDuration, maxAttemptDuration = time.Second, 15 * time.Second
+// An attempt outlasts its call until a node has had the time to fail a read, so that it does not close a healthy connection.
+const minAttemptDuration, maxAttemptDuration = 2 * time.Second, 15 * time.Second
 
 // call runs the attempts that its policy starts, and hands their replies to its owner, who decides which of them is
 // final. A losing attempt that was sent runs to its reply or its deadline, so its connection stays reusable.

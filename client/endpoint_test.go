@@ -59,3 +59,24 @@ func TestResponseWithoutTheRequestIDIsNoAnswer(t *testing.T) {
 		}
 	}
 }
+
+// A node fails a read of a shard that is down at once, or after its timeout of 1.5 s.
+func TestErrorsOfALostShardCloseNoConnection(t *testing.T) {
+	for _, delay := range []time.Duration{0, 1500 * millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const nodeCount, readCount = 4, 20
+			network := startFakeNetwork(t, nodeCount, func(receivedRequest) behaviour {
+				return respondAfter(delay, sendProblem(publicapi.ErrUnavailable, ""))
+			})
+			network.runReads(readCount, 5*time.Second)
+			idleCount := 0
+			for _, endpoint := range network.client.endpoints {
+				idleCount += len(endpoint.pool.idle)
+			}
+			// Some rarely used connections expire.
+			if network.dialCount > 2*idleCount {
+				t.Errorf("with errors after %v, %d reads opened %d connections, of which %d remain", delay, readCount, network.dialCount, idleCount)
+			}
+		})
+	}
+}

@@ -14,3 +14,9 @@ error has no shard while those keep failing: a batch, a `HEAD`, or one through a
 **Cost.** With an eighth of the reads at a lost shard, the model has 1.47 attempts a read instead of 1.40.
 
 **Test.** `TestReadAfterAnErrorRetriesAlthoughAShardIsLost`.
+
+## It also closed connections
+
+On 512 real nodes, each generator's new connections rose from 250 to 1,000 a second while a shard was down. A node may fail such a read only after 1.5 s. The Go client timed out a late attempt after 1 s,
+and took an attempt of that age for a sign that its idle connections were dead. Both limits are now 2 s. In `TestErrorsOfALostShardCloseNoConnection`, 20 reads had opened 109 connections.
+That run was not repeated, and the cost in descriptors during an overload was not measured.
