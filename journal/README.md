@@ -360,6 +360,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A drain stopped rotation if a remaining node was nearly full and in no group | fixed | [full-non-member-stops-drain](bug-full-non-member-stops-drain.md) |
 | One result from the far future made each import block its shard | fixed | [future-result-stalls-imports](bug-future-result-stalls-imports.md) |
 | A group kept half of its members in one zone after the other nodes had returned | open, in whole or in part | [half-of-group-in-one-zone](bug-half-of-group-in-one-zone.md) |
+| Restarts just after the loss of a zone stop a shard | open, in whole or in part | [restarts-after-zone-loss](bug-restarts-after-zone-loss.md) |
 | Hedges waited for the connections that their first attempts held | open, in whole or in part | [hedges-wait-for-connections](bug-hedges-wait-for-connections.md) |
 | A saved write of a kept key resolved as `expired` | fixed | [kept-key-write-resolves-as-expired](bug-kept-key-write-resolves-as-expired.md) |
 | A killed backup left its temporary file | fixed | [killed-backup-leaves-file](bug-killed-backup-leaves-file.md) |

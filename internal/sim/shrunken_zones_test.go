@@ -74,6 +74,23 @@ func TestYoungGroupRotatesWithinSecondsOfTheLossAndOfTheReturnOfAZone(t *testing
 	})
 }
 
+// Only one node outside the lost zone is down at the end, but the two restarted members cannot recover.
+func TestShardSurvivesRestartsJustAfterTheLossOfAZone(t *testing.T) {
+	config := newConfig()
+	config.NodeCount, config.ZoneCount, config.Tuning.GroupSize, config.Settings.EpochDuration = 48, 3, 15, time.Hour
+	f := startFixture(t, config)
+	f.SetLayoutFrozen(false)
+	f.save(f.NewPut(0, inlineSize))
+	survivors := excludeNodes(f.getMembers(), f.ListZoneNodes(0)...)
+	f.CutOffZone(0)
+	f.Crash(survivors[:2]...)
+	f.Restart(survivors[:2]...)
+	f.Crash(survivors[2])
+	f.RunFor(20 * time.Second)
+	_, err := f.Get(survivors[3], 0)
+	knownbug.ExpectFailure(t, "bug-restarts-after-zone-loss", err)
+}
+
 func TestHalfOfAGroupInOneZoneAcknowledgesNoWrite(t *testing.T) {
 	f, zones := startWithoutThirdZone(t)
 	f.save(f.NewPut(0, inlineSize))
