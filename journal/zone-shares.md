@@ -42,3 +42,5 @@ An object whose smallest regions the insider blocks too has odds of 3 × 10^-8 a
 
 **Limits.** Groups end at 127 members. One of 119 served and rotated in the simulator with all of its faults at once. The blocked share ends at 20%, because a node suspects its own network at 30%.
 A live change only requests a rotation, as a join does. Each descriptor has its own size and k.
+
+**Measured.** `insider-15-percent.yaml` at 64 real nodes, with groups of 23, an epoch of 20 s and an attack of 60 s, missed none of 194,854 reads and no write. 256 nodes were not measured.
