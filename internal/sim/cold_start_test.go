@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/lab/slowdown"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
@@ -106,20 +108,56 @@ func TestColdStart(t *testing.T) {
 	f.require(len(readyTimes) == len(nodes) && slices.Max(slices.Collect(maps.Values(readyTimes))) < 30*time.Second, "a node was not ready within 30 s")
 }
 
-// An election on these disks takes longer than the interval at which some member of the group repeats its recovery.
-func TestLargeGroupElectsALeaderOnSlowDisksAfterAPowerLoss(t *testing.T) {
+func newWholeClusterGroupConfig() sim.Config {
 	config := newConfig()
 	config.NodeCount, config.Tuning.GroupSize = 37, 37
-	runOnSeeds(t, config, 4, func(f *fixture) {
-		f.Crash(f.ListNodes()...)
-		f.SlowDown(slowdown.Slowdown{SyncDelay: 700 * time.Millisecond}, time.Hour, f.ListNodes()...)
-		f.Restart(f.ListNodes()...)
-		// A restart ends the freeze. A rotation on such disks can exceed the write's timeout, see journal/bug-rotation-exceeds-write-timeout.md.
+	return config
+}
+
+// restartAllOnSlowDisks also ends the freeze of the layout.
+func (f *fixture) restartAllOnSlowDisks() {
+	f.Crash(f.ListNodes()...)
+	f.SlowDown(slowdown.Slowdown{SyncDelay: 700 * time.Millisecond}, time.Hour, f.ListNodes()...)
+	f.Restart(f.ListNodes()...)
+}
+
+// An election on these disks takes longer than the interval at which some member of the group repeats its recovery.
+func TestLargeGroupElectsALeaderOnSlowDisksAfterAPowerLoss(t *testing.T) {
+	runOnSeeds(t, newWholeClusterGroupConfig(), 4, func(f *fixture) {
+		f.restartAllOnSlowDisks()
+		// The recovered group itself must save the write. The next test covers its successors.
 		f.SetLayoutFrozen(true)
 		before := f.GetCounters()
 		f.RunFor(40 * time.Second)
 		_, err := f.Attempt(0, f.NewPut(0, inlineSize))
-		recoveryCount, memberCount := int(f.GetCounters().Recoveries-before.Recoveries), 2*config.NodeCount
+		recoveryCount, memberCount := int(f.GetCounters().Recoveries-before.Recoveries), 2*f.Config.NodeCount
 		f.require(err == nil && recoveryCount == memberCount, "after %d recoveries of %d members, a write returned %v", recoveryCount, memberCount, err)
 	})
+}
+
+// The group rotates again as soon as it can, and the writes span several rotations.
+func TestRotatingGroupSavesWritesOnSlowDisksAfterAPowerLoss(t *testing.T) {
+	const writeCount, interval = 40, time.Second / 2
+	f := startFixture(t, newWholeClusterGroupConfig())
+	f.restartAllOnSlowDisks()
+	epoch := f.getEpoch()
+	f.RunFor(40 * time.Second)
+	f.require(f.getEpoch() > epoch, "the group has not left epoch %d", epoch)
+	var attempts []*future[api.WriteResult]
+	for range writeCount {
+		attempts = append(attempts, f.startAttempt(0, f.NewPut(0, inlineSize)))
+		f.RunFor(interval)
+	}
+	var violation error
+	savedCount := 0
+	for _, attempt := range attempts {
+		if _, err := attempt.wait(f); err == nil {
+			savedCount++
+		} else {
+			violation = err
+		}
+	}
+	f.require(savedCount > 0, "none of %d writes was saved: %v", writeCount, violation)
+	t.Logf("%d of %d writes were saved", savedCount, writeCount)
+	knownbug.ExpectFailure(t, "bug-rotation-exceeds-write-timeout", violation)
 }

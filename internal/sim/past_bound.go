@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
@@ -98,7 +99,9 @@ func (r *seedRun) requireConvergenceOrRefusal() {
 		case err != nil:
 			r.faults.counts[refusingShardCount]++
 			diagnosis, _ := r.DiagnoseShard(r.workload.drawNode(), api.DiagnosisRequest{Shard: shard})
-			if diagnosis.HasState && diagnosis.HasLease && diagnosis.DivergedEpoch == 0 && len(diagnosis.AwaitedNodes) == 0 {
+			// An available system shard renews every lease, so a missing one is then no cause.
+			isLeaseLost := !diagnosis.HasLease && !slices.Contains(availableShards, wire.SystemShard)
+			if diagnosis.HasState && !isLeaseLost && diagnosis.DivergedEpoch == 0 && len(diagnosis.AwaitedNodes) == 0 {
 				r.Fail(fmt.Errorf("shard %d is unavailable, and its diagnosis has no cause", shard))
 			}
 			continue

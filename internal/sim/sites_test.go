@@ -11,7 +11,11 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
 
-var continentalRoundTrips = []time.Duration{30 * time.Millisecond, 80 * time.Millisecond, 150 * time.Millisecond}
+// With these round trips, the nearest majority of even sites is at evenMajorityDistances.
+var (
+	continentalRoundTrips = []time.Duration{30 * time.Millisecond, 80 * time.Millisecond, 150 * time.Millisecond}
+	evenMajorityDistances = []time.Duration{30 * time.Millisecond, 30 * time.Millisecond, 80 * time.Millisecond}
+)
 
 // getMajorityRoundTrip returns the round trip from via to the nearest majority of unblocked members of the group of key.
 func (r *readRun) getMajorityRoundTrip(via wire.NodeID, key history.KeyIndex) time.Duration {
@@ -55,6 +59,10 @@ func TestReadAcrossSitesTakesOneRoundTrip(t *testing.T) {
 				if slices.Sort(siteRatios); siteRatios[len(siteRatios)/2] > 1.3 {
 					t.Errorf("the median read at site %d takes %.2f round trips to the nearest majority, expected at most 1.3", site, siteRatios[len(siteRatios)/2])
 				}
+				// The ratios would excuse groups whose majorities are distant. Only a block may move a majority.
+				if median, limit := result.siteMedians[site], (evenMajorityDistances[site]+time.Millisecond)*13/10; profile.blockedShare == 0 && median > limit {
+					t.Errorf("the median at site %d is %v, expected at most %v", site, median, limit)
+				}
 			}
 		})
 	}
@@ -63,7 +71,7 @@ func TestReadAcrossSitesTakesOneRoundTrip(t *testing.T) {
 func TestZonesOfOneDataCenterAddNoReadRequests(t *testing.T) {
 	t.Parallel()
 	const maxRatio = 1.05
-	baseline, result := startReadRun(t, newSiteProfile(), 1).measureReads(), startReadRun(t, newSiteProfile(time.Millisecond), 1).measureReads()
+	baseline, result := startReadRun(t, newSiteProfile(), 1).measureReads(), startReadRun(t, newSiteProfile(2*time.Millisecond), 1).measureReads()
 	if result.readRequestsPerRead > maxRatio*baseline.readRequestsPerRead {
 		t.Errorf("%v, expected at most %v times the read requests of %v", result, maxRatio, baseline)
 	}

@@ -22,8 +22,8 @@ type matrixCase struct {
 
 // limits bounds a measurement. A zero field sets no limit, except that it allows no miss.
 type limits struct {
-	median, p999                               time.Duration
-	attempts, handshakes, loadRatio, missShare float64
+	median, p999                                      time.Duration
+	attempts, handshakes, dials, loadRatio, missShare float64
 }
 
 var matrix = []matrixCase{
@@ -33,11 +33,11 @@ var matrix = []matrixCase{
 	{"unresponsive-23ms", model{unresponsiveShare: 0.12, medianLatency: 23 * millisecond}, limits{p999: 250 * millisecond, attempts: 1.1}},
 	{"refusing", model{refusingShare: 0.12, medianLatency: 23 * millisecond}, limits{p999: 75 * millisecond, attempts: 1.1}},
 	{"lossy", model{lossyShare: 0.12}, limits{p999: 220 * millisecond, attempts: 1.1}},
-	{"cold", model{coldShare: 1, unresponsiveShare: 0.12, medianLatency: 23 * millisecond, roundTrip: 80 * millisecond}, limits{p999: 500 * millisecond, handshakes: 1.02}},
-	{"cold-2ms", model{coldShare: 1, unresponsiveShare: 0.1, medianLatency: 23 * millisecond, roundTrip: 2 * millisecond}, limits{p999: 250 * millisecond, handshakes: 1.01}},
+	{"cold", model{coldShare: 1, unresponsiveShare: 0.12, medianLatency: 23 * millisecond, roundTrip: 80 * millisecond}, limits{p999: 500 * millisecond, handshakes: 1.02, dials: 1.4}},
+	{"cold-2ms", model{coldShare: 1, unresponsiveShare: 0.1, medianLatency: 23 * millisecond, roundTrip: 2 * millisecond}, limits{p999: 250 * millisecond, handshakes: 1.01, dials: 1.35}},
 	{"cold-browser", model{coldShare: 1, unresponsiveShare: 0.12, medianLatency: 23 * millisecond, roundTrip: 80 * millisecond, isBrowser: true}, limits{p999: 1100 * millisecond, handshakes: 2.35}},
 	{"cold-browser-2ms", model{coldShare: 1, unresponsiveShare: 0.08, medianLatency: 23 * millisecond, roundTrip: 2 * millisecond, isBrowser: true}, limits{p999: 400 * millisecond, handshakes: 1.12}},
-	{"cold-near", model{coldShare: 1, unresponsiveShare: 0.06, refusingShare: 0.06}, limits{handshakes: 1.3}},
+	{"cold-near", model{coldShare: 1, unresponsiveShare: 0.06, refusingShare: 0.06}, limits{handshakes: 1.3, dials: 1.3}},
 	{"old-list", model{coldShare: 1, unresponsiveShare: 0.56, roundTrip: 80 * millisecond, readRate: 2000}, limits{missShare: 0.0005}},
 	{"step-100ms", model{addedLatency: 100 * millisecond}, limits{attempts: 1.4, handshakes: 0.2}},
 	{"step-1s", model{addedLatency: time.Second, unresponsiveShare: 0.12}, limits{attempts: 4.2}},
@@ -129,7 +129,8 @@ func TestPolicyMatrix(t *testing.T) {
 func (l limits) isExceededBy(result measurement) bool {
 	exceedsLimit := func(value, limit float64) bool { return limit > 0 && value > limit }
 	return float64(result.missCount) > l.missShare*float64(result.readCount) || exceedsLimit(float64(result.p999), float64(l.p999)) ||
-		exceedsLimit(float64(result.median), float64(l.median)) || exceedsLimit(result.attempts, l.attempts) || exceedsLimit(result.handshakes, l.handshakes) || exceedsLimit(result.loadRatio, l.loadRatio)
+		exceedsLimit(float64(result.median), float64(l.median)) || exceedsLimit(result.attempts, l.attempts) ||
+		exceedsLimit(result.handshakes, l.handshakes) || exceedsLimit(result.dials, l.dials) || exceedsLimit(result.loadRatio, l.loadRatio)
 }
 
 func TestDeclinedHedgeSuspendsEarlyHedgesAndCostsNoRetry(t *testing.T) {

@@ -10,6 +10,7 @@ import {
   createValueResponse,
   sleepFor,
 } from "./support/fake-network.js";
+import { expectFailure } from "./support/known-bug.js";
 
 /** A node's listener refuses a read before it has parsed the request ID. */
 const reportClusterOverload = (retryAfter: string) =>
@@ -88,6 +89,15 @@ for (const [cause, handleRequest] of Object.entries<() => Promise<Response | und
     assert.ok(latencies[99]! < 10, `100 concurrent reads after the recovery took ${latencies} ms`);
   });
 }
+
+test("a link that passes no response throttles first attempts", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, () => undefined);
+  await runUntilSettled(runReads(client, 250, 20));
+  requests.length = 0;
+  await runUntilSettled(runReads(client, 250, 20));
+  expectFailure(t, "bug-browsers-fill-shared-link", requests.length > 10);
+  assert.ok(requests.length <= 10, `250 reads made ${requests.length} attempts`);
+});
 
 test("a lasting outage leaves one probe and its hedge in 400 ms, and the reads after it hedge around blocked nodes", async (t) => {
   let blockedCount = 2;
