@@ -10,4 +10,4 @@ Open. It is the price of [the fix for reads after an outage](client-stalls.md), 
 and probes every 700 ms 0.2%, but both collapsed this link too. I chose the outage, because a phone in a tunnel is the commoner case.
 The model's link never retransmits. With retransmissions, the earlier policy stayed collapsed as well.
 
-**Test.** `TestBrowsersBehindOneFullLinkRecover` is an expected failure.
+**Tests.** `TestBrowsersBehindOneFullLinkRecover` is an expected failure. So is JavaScript's "a link that passes no response throttles first attempts", in which 250 reads make 106 attempts. They made at most 10 before that fix.

@@ -15,4 +15,6 @@
 **Attempts.** [A longer timeout](bug-large-write-needs-two-syncs.md) saved the writes under a stable leader. [One election instead of several](bug-candidate-discards-slow-votes.md) shortened the gap, but 4 of those 9 failed after that fix.
 A timeout that covers a whole rotation would exceed the 15 s for which the clients wait.
 
-**Test.** The expected failure `TestWriteIsSavedDuringARotationOnSlowDisks`.
+**Syncs of 700 ms suffice.** A simulated group of 37 with an epoch of 2 s rotates again as soon as it can. Of 80 single attempts in 40 s, 48 to 52 failed on four seeds, and 41 to 57 at 6a75525.
+
+**Tests.** The expected failures `TestWriteIsSavedDuringARotationOnSlowDisks` and `TestRotatingGroupSavesWritesOnSlowDisksAfterAPowerLoss`.

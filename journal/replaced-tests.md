@@ -281,3 +281,47 @@ The reviewer wrote none of these changes, and compared each diff.
 |---|---|
 | The mock servers of `stop_commands_test.go` and `admin_nodes_test.go` | As strict. They return each route's own document, and no assertion changed. |
 | `checkClusterFixture` | As strict. The fixture's public URLs are dead, so `--endpoints` names a running node. Every other cause of exit code 1 or 2 still fails the test. |
+
+# Review of the tests that changed after 6a75525
+
+The reviewer wrote none of these changes, and read the diff of every existing test, of the harness's gates, and of each later edit of a new test. No existing scenario changed.
+A verdict that names no run comes from reading. An asterisk marks a change that its author had not reported.
+
+## Weaker
+
+| Test | What was lost | Repair |
+|---|---|---|
+| The oracle past the bound accepts a missing lease as a shard's cause | With a planted bug that lets no node hold a lease, 10 of 10 seeds passed. | It is a cause only while the system shard is unavailable. All 10 then fail, and 2,000 seeds pass without the bug. |
+| JavaScript's "a lasting outage throttles first attempts" | The limit rose from 10 to 40 attempts, and the new workload has no pause, so it leaves out the first burst. The old workload makes 106. | The old test is back, as an expected failure of [a regression](bug-browsers-fill-shared-link.md) that was accepted for the reads after an outage. `fetch` cannot tell the two cases apart. |
+| `TestLargeGroupElectsALeaderOnSlowDisksAfterAPowerLoss` freezes the layout | It no longer wrote to a rotating group. The old form passes, but by the timing of its one write: over half of the writes of the next 40 s fail, as at 6a75525. | The frozen form stays. The old schedule with 40 writes is an expected failure, and [the known issue](bug-rotation-exceeds-write-timeout.md) now starts at 700 ms. |
+| `TestReadAcrossSitesTakesOneRoundTrip` divides by each group's own nearest majority | Groups with distant majorities would pass. | The fixed limits are back for the three cases without a block, and pass. With a block, a live majority is farther away, so only the ratio applies. |
+| `TestZonesOfOneDataCenterAddNoReadRequests`* | Its round trip fell from 2 to 1 ms. | Restored, and passes. |
+| The model's `cold` cases* | Their handshakes no longer count the connections that lose a race, and nothing limited those. | They have limits on dials. `cold-near` keeps its old 1.3, and `cold` has 1.4 instead of 1.35. |
+
+## Changed design
+
+| Test | Change | Where it is explained |
+|---|---|---|
+| `TestFreshValuesSettleInBatchesAndLeaveNoGarbage` | 7 syncs a write instead of 5, each with one fsync instead of two. The limit at the higher rate is unchanged. | [Write cost](write-cost.md) |
+| `TestDamageAfterAPowerLossIsRepairedOrRefused` | A flipped bit in the doublewrite file now stops the node, unless the log has the batch. No case may lose it silently. The deleted test of the last batch is among its cases. | [One fsync](one-sync-a-commit.md#cost) |
+| Attempts of refused reads and of a lost shard's reads, and JavaScript's times after errors | Up to 3 more attempts a read. The counts are still exact. | [Retries for each shard](bug-lost-shard-spends-retries.md) |
+| JavaScript's test of `Retry-After` | Three attempts follow it instead of one, as in Go at 6a75525 (run). None is within it. | One policy for both clients |
+| `cold-browser`* | 2.35 handshakes a read, where the shared `cold` allowed 1.35. | [The spare connection](connection-race.md#browsers) |
+| `TestBarriersAcrossSitesAreShared`* | Sites 60 ms apart may cost 3.2 requests a read, instead of 1.05 times one site's. It measures 2.93 against 1.91. | [Distance](distance.md) |
+| `TestTwoSilentRelaysTakeAThirdOfTheReadTimeout`, `TestFirstContactAddsTwoDatagrams` | Exactly 4 relays instead of 3, within the same time, and no empty confirmation. | [Datagrams](datagrams.md) |
+| `TestResetKeepsTheStateOfAGroupBeforeARotationAmongLostNodes`, `TestLostShardIsRestoredAlone` | A silent non-member must now be named, and then waived. Both require that refusal. | [Resets](bug-reset-after-rotation-among-lost-nodes.md) |
+| The tests of link probes and of `matchSingleRead` | Deleted with their mechanisms. The limits on duplicates and the 2 s remain. | [Transfers](client-transfers.md), [overhead](request-overhead.md) |
+
+## As strict, or stricter
+
+| Test | Evidence |
+|---|---|
+| The tests of leases and of a nearly full node that waive nodes | Their resets had waived every node before, because `RequiresAllSurvivors` was false. All other resets now waive none. |
+| The fast probing attacker uses one coordinator | Only the expected failure and the measurement use such short trials, and the attacker became stronger. |
+| `TestDistantMemberIsActive` | Both cases fail if the wait ignores the distance (run). |
+| Seeds draw zones and distances* | The only fixed seed, of `TestSeedWithoutObjectsCoversARelocation`, still fails without its fix (run). |
+| `TestRetryAfterIsHonoured`* | The script now answers further attempts. The client made them at 6a75525 too (run). |
+| `TestFirstReadAfterALastingOutageHedgesAroundBlockedNodes` | Its old form remains an expected failure, under a new name. |
+| `updateCatalog` avoids an attacked node, and the set-ups of the urgent relocation, the read window, the predecessor's state, the source's digest, the logs of earlier formats and `ok-to-stop` | Each establishes its test's premise, and no assertion changed. |
+| Golden files, odds of zones, blocked streams on a distant link, `network-phones`, syncs of one batch, `FuzzServeConnection` | They compare the same values, or more. |
+| The harness's gates | No limit changed. Only clients inside an isolated zone, which is a new fault, are counted separately. |
