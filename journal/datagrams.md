@@ -106,3 +106,32 @@ The lower quartile over peers still lengthens the rounds when all of them queue.
 The datagrams on the wire are the same, so it lowers no count. [An earlier note](transport.md#not-tried) feared that a firewall would drop a message's fragments together, and make
 loss tests milder. The harness now sets `gso_max_segs` of its loopback to 1, so the kernel splits a run before the firewall sees it. The figures above are with that setting.
 Receive offload was not built: it needs buffers of 64 KiB, and would hide single losses again.
+
+## Real processes
+
+`insider.yaml` with an attack of 20 s, on an idle 32-core machine, alternately, on seeds 8101 to 8103. All runs were valid, and no read missed.
+`e56e9aa` also has the changes to the clients, the listener and the writes, so these figures are not those of this file's changes alone.
+
+| During the attack | `c3d337a` | `e56e9aa` | Ratio of the medians | Target |
+|---|---|---|---|---|
+| Packets a read | 17.05; 15.99; 15.93 | 12.69; 12.62; 13.01 | 0.79 | 11: **missed** |
+| CPU a read | 957; 814; 837 µs | 733; 678; 719 µs | 0.86 | 0.6: **missed** |
+| Warm p99.9 in the worst 5 s | 819; 218; 211 ms | 225; 224; 253 ms | 1.03 | 120 ms: **missed** |
+| Peer requests a read | 3.74; 3.58; 3.56 | 2.88; 2.87; 2.89 | 0.80 | |
+| Peer bytes a read | 4,651; 4,187; 4,197 | 3,780; 3,732; 3,887 | 0.90 | |
+| Median read | 6.7; 6.4; 6.3 ms | 17.0; 16.8; 17.0 ms | 2.66 | |
+| A3 | 2.59; 2.34; 2.45 | 2.68; 2.89; 2.59 | 1.09 | No higher: **missed** |
+
+With an epoch of 15 s and pregenerated data, a slightly earlier commit had 0.9 times the CPU time, and 5.3 to 5.9 KB a read against 4.55. The cause of those bytes is not established.
+
+## The remaining limits
+
+- **Packets.** Barriers are now 0.8 of 5.9 simulated datagrams, so only removing them nearly whole would reach 11 packets. The rest is the read itself (2.1), fetches (1.4), and the
+  values in appends and copies (1.4). Each member's cache starts cold after a rotation and sees a 27th of the shard's reads. Choosing the member by key would fill it better, and end the sharing of barriers.
+- **CPU time.** [Without any barrier](read-path.md#real-processes) a read cost over 490 µs, which is the target. In the profile of 1,024 real nodes before these changes,
+  system calls took 34%, among them 11% for sending datagrams. Disk reads took 12% and the scheduler 10%. The receiver already runs the event loop itself, so there is no hand-off to remove.
+- **The tail.** In the simulator, a client's p99.9 at the onset stayed between 227 and 265 ms under every hedging rule of the nodes above, while that of one attempt ranged from 142 to 230.
+  A client that meets blocked coordinators follows [its own schedule](hedge-storms.md#the-price), and waits until 800 ms if its hedge is declined.
+  Declining by the lower quartile of the round trips, instead of their mean, lowered the p99.9 on slow machines from 1,035 to 727 ms. That was not tried under overload.
+- **A3.** Barriers go to the least loaded members, so they had evened the load. With fewer, the mean fell by more than the busiest node's load.
+- **The 20% between `17a5f10` and `c3d337a`** (863 and 1,037 µs) was not bisected. Valid runs of `c3d337a` alone range from 775 to 1,037 µs, so it may be no regression.
