@@ -43,7 +43,13 @@ func (s *http1Stream) Read(buffer []byte) (int, error) {
 		}
 		s.hasReadDeadline = true
 	}
-	return s.stream.Read(buffer)
+	count, err := s.stream.Read(buffer)
+	// TLS returns both if a partial alert follows the data. The parser's bufio.Reader would keep the error, and
+	// return it instead of the input of a later event.
+	if count > 0 && errors.Is(err, errWouldBlock) {
+		err = nil
+	}
+	return count, err
 }
 
 // waitForInput returns nil once a request has started. Its error gets no response, which a client would take for the

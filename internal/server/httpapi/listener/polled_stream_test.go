@@ -2,6 +2,7 @@ package listener_test
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 	"weak"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -166,4 +168,47 @@ func TestMalformedReadEndsTheConnectionAfterTheEarlierResponses(t *testing.T) {
 			}
 		}
 	})
+}
+
+// bufferingSocket appends each write to unsent, unless that is nil.
+type bufferingSocket struct {
+	net.Conn
+	unsent *bytes.Buffer
+}
+
+func (socket *bufferingSocket) Write(buffer []byte) (int, error) {
+	if socket.unsent != nil {
+		return socket.unsent.Write(buffer)
+	}
+	return socket.Conn.Write(buffer)
+}
+
+func TestFragmentedCloseNotifyEndsTheConnection(t *testing.T) {
+	f := startFixture(t, fixtureConfig{TLS: apitest.WriteCertificate(t, t.TempDir())})
+	held, connection := f.HoldReads(), f.DialRaw()
+	config := f.Transport.TLSClientConfig.Clone()
+	// TLS 1.3 hides the type of a record, so only 1.2 reads an alert together with the data before it.
+	config.ServerName, config.NextProtos, config.MaxVersion = "127.0.0.1", nil, tls.VersionTLS12
+	socket := &bufferingSocket{Conn: connection.Socket}
+	stream := tls.Client(socket, config)
+	apitest.RequireNoError(t, stream.HandshakeContext(t.Context()))
+	connection.Stream, connection.Reader, socket.unsent = stream, bufio.NewReader(stream), new(bytes.Buffer)
+	// The leading empty line moves the request to a goroutine, like an upload.
+	connection.Write("\r\n" + apitest.RawGet)
+	apitest.RequireNoError(t, stream.CloseWrite())
+	apitest.RequireNoError(t, connection.Socket.SetWriteDeadline(time.Time{}))
+
+	_, err := connection.Socket.Write(socket.unsent.Next(socket.unsent.Len() - 1))
+	apitest.RequireNoError(t, err)
+	completeRead := <-held
+	_, err = connection.Socket.Write(socket.unsent.Bytes())
+	apitest.RequireNoError(t, err)
+	// The poller records the event of the last byte before it serves this later request.
+	f.dialHTTP1(0).Write("GET /livez HTTP/1.1\r\nHost: test\r\n\r\n").ReadResponse().ExpectStatus(200)
+	completeRead()
+
+	connection.ReadResponse().ExpectStatus(200)
+	if _, err := connection.Reader.ReadByte(); err != io.EOF {
+		t.Errorf("the read after the response returned %v, expected EOF", err)
+	}
 }
