@@ -128,7 +128,7 @@ func (s *session) checkLostNodes(ctx context.Context, genesis wire.Genesis, ids 
 	roster := selectGenesisNodes(genesis, ids)
 	responders := s.findRunningNodes(ctx, roster)
 	running := selectIDs(roster, func(node adminapi.Node) bool {
-		return slices.Contains(responders, node.ID) || slices.ContainsFunc(cluster.Nodes, func(health adminapi.NodeHealth) bool { return health.ID == node.ID && health.IsReachable })
+		return slices.Contains(responders, node.ID) || slices.ContainsFunc(cluster.Nodes, func(health adminapi.NodeHealth) bool { return health.ID == node.ID && health.IsRunning() })
 	})
 	if len(running) > 0 {
 		return fmt.Errorf("nodes %s are running, and may have the newest writes: do not name them as lost, and repair their peer links if those are down", adminapi.FormatNodeIDs(running))

@@ -15,7 +15,7 @@ import (
 const copyCountStallTimeout = 15 * time.Second
 
 // waitUntilReplaceable returns an error unless the cluster can spare the disks of ids. It waits only for reserved stops, and for a
-// count of the copies, which the absence of a lost node starts. acceptsDataLoss waives the copies if no node of ids is reachable.
+// count of the copies, which the absence of a lost node starts. acceptsDataLoss waives the copies if no node of ids is running.
 func (s *session) waitUntilReplaceable(ctx context.Context, ids []wire.NodeID, acceptsDataLoss bool, getStatus func() (adminapi.ClusterStatus, error)) error {
 	lastUncountedCount, progressedAt := 0, time.Now()
 	return s.waitUntil(ctx, func() (bool, string, error) {

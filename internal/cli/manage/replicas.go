@@ -77,7 +77,7 @@ func (s *session) checkWaivedNodes(ctx context.Context, ids []wire.NodeID) error
 		return !health.IsReachable && slices.Contains(running, health.ID)
 	})
 	if len(disconnected) > 0 {
-		return notMetError{fmt.Errorf("nodes %s are running, and may have the newest writes or the last copies, but their peers cannot reach them: repair their peer links, or stop them",
+		return notMetError{fmt.Errorf("nodes %s are running, and may have the newest writes or the last copies, but their peers cannot reach them: upgrade their programs if needed, repair their peer links, or stop them",
 			adminapi.FormatNodeIDs(disconnected))}
 	}
 	return err

@@ -58,6 +58,9 @@ type NodeHealth struct {
 	IsStopReserved bool `json:"is_stop_reserved,omitempty"`
 }
 
+// IsRunning reports whether the process has answered its peers, if only with its format. Its disk is then not lost.
+func (node NodeHealth) IsRunning() bool { return node.IsReachable || node.HasFormatMismatch }
+
 // HasFaultyPeerPath reports whether the node answers its peers, but cannot exchange messages of every size with them.
 func (node NodeHealth) HasFaultyPeerPath() bool {
 	return node.AreStreamsBlocked || node.AreFullDatagramsLost

@@ -93,7 +93,7 @@ func (s *Service) resetShard(
 	case errors.Is(err, api.ErrResetInProgress):
 		err = adminapi.ErrRefused.WithDetail("%v; repeat the command when the shard is restoring", err)
 	case isSilent:
-		err = adminapi.ErrRefused.WithDetail("%v; start them, or discard the writes that only they have with --without-nodes %s",
+		err = adminapi.ErrRefused.WithDetail("%v; start them with a program that runs the active format, or discard the writes that only they have with --without-nodes %s",
 			err, adminapi.FormatNodeIDs(slices.Concat(request.WaivedNodes, silent.Nodes)))
 	case errors.Is(err, api.ErrBackupOrderUnknown):
 		err = adminapi.ErrRefused.WithDetail(`%v; to keep that state, restore shard %d from an earlier backup, or from a file of "shiftkv backup salvage". `+

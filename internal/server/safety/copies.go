@@ -58,7 +58,11 @@ func CheckCopies(status adminapi.ClusterStatus, ignored ...wire.NodeID) error {
 // are never counted or repaired, although no copy is less reachable than before. The copy count is sized for that share,
 // once placement.CrashedPercent is a whole node. See journal/rolling-restart.md.
 func omitCopyCountsDuringAbsences(status adminapi.ClusterStatus) adminapi.ClusterStatus {
-	if len(status.AbsentNodes) == 0 || status.GetActiveNodeCount()*placement.CrashedPercent < 100 {
+	// checkDownShare ignores draining nodes, so only the counts show whether the copies of those that are down have been replaced.
+	downCount := len(status.SelectNodes(func(node adminapi.NodeHealth) bool { return !node.IsReachable }))
+	hasLostDrainingNode := slices.ContainsFunc(status.NodeHealth, func(node adminapi.NodeHealth) bool { return node.IsDraining && !node.IsReachable })
+	exceedsDownShare := hasLostDrainingNode && downCount >= getDownLimit(status.GetActiveNodeCount())
+	if len(status.AbsentNodes) == 0 || status.GetActiveNodeCount()*placement.CrashedPercent < 100 || exceedsDownShare {
 		return status
 	}
 	return omitCopyCounts(status)
@@ -67,6 +71,11 @@ func omitCopyCountsDuringAbsences(status adminapi.ClusterStatus) adminapi.Cluste
 // hasReachableNode reports whether any node of ids is reachable.
 func hasReachableNode(status adminapi.ClusterStatus, ids []wire.NodeID) bool {
 	return slices.ContainsFunc(status.NodeHealth, func(node adminapi.NodeHealth) bool { return node.IsReachable && slices.Contains(ids, node.ID) })
+}
+
+// hasRunningNode reports whether any node of ids is running, so that its copies are not lost.
+func hasRunningNode(status adminapi.ClusterStatus, ids []wire.NodeID) bool {
+	return slices.ContainsFunc(status.NodeHealth, func(node adminapi.NodeHealth) bool { return node.IsRunning() && slices.Contains(ids, node.ID) })
 }
 
 // hasOutdatedCopyCount reports that the member that answered for shard may still count copies on absent or draining nodes.

@@ -45,10 +45,13 @@ func checkDownShare(nodes []nodeState, ids []wire.NodeID) error {
 			downCount++
 		}
 	}
-	// A planned stop must not use up the further tolerance that an administrator has reserved for an attack.
-	limit := int(math.Ceil(float64(activeCount) * placement.Faults{}.GetDownShare()))
-	if stopsRunningNode && downCount > limit {
+	if limit := getDownLimit(activeCount); stopsRunningNode && downCount > limit {
 		return fmt.Errorf(`%d of %d nodes would be down, and the limit is %d: see "shiftkv node list" and "shiftkv status"`, downCount, activeCount, limit)
 	}
 	return nil
+}
+
+// getDownLimit keeps a planned stop from using up the further tolerance that an administrator has reserved for an attack.
+func getDownLimit(activeCount int) int {
+	return int(math.Ceil(float64(activeCount) * placement.Faults{}.GetDownShare()))
 }

@@ -17,13 +17,13 @@ type Removal struct {
 	isWaived map[wire.ShardID]bool
 }
 
-// NewRemoval omits the unavailable data shards of lostShards. If every draining node is unreachable, it also waives the
+// NewRemoval omits the unavailable data shards of lostShards. If no draining node is running, it also waives the
 // copies of the available ones: a page with no other holder is never counted or repaired, and a restore can replace it
 // only after the removal.
 func NewRemoval(status adminapi.ClusterStatus, lostShards []wire.ShardID) Removal {
 	removal := Removal{Status: status.OmitLostShards(lostShards), isWaived: map[wire.ShardID]bool{}}
 	drainingIDs := status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.IsDraining })
-	if len(drainingIDs) == 0 || hasReachableNode(status, drainingIDs) {
+	if len(drainingIDs) == 0 || hasRunningNode(status, drainingIDs) {
 		return removal
 	}
 	for index, shard := range removal.Status.Shards {
@@ -78,11 +78,11 @@ func (removal Removal) CheckRemainingHolders() error {
 	return checkUnreachableShare(status)
 }
 
-// CheckSurvivorsRemain returns an error if selection would remove a reachable node that a lost shard cannot leave. A
+// CheckSurvivorsRemain returns an error if selection would remove a running node that a lost shard cannot leave. A
 // reset could then use neither its state nor its copies.
 func CheckSurvivorsRemain(status adminapi.ClusterStatus, selection adminapi.NodeSelection) error {
 	survivors := status.SelectNodes(func(node adminapi.NodeHealth) bool {
-		return node.IsReachable && (!node.HasNewDisk || !node.IsRefilling) && slices.Contains(selection.IDs, node.ID)
+		return node.IsRunning() && (!node.HasNewDisk || !node.IsRefilling) && slices.Contains(selection.IDs, node.ID)
 	})
 	for _, shard := range status.Shards {
 		if len(survivors) > 0 && !shard.IsAvailable && slices.Contains(selection.LostShards, shard.Shard) {

@@ -13,7 +13,7 @@ import (
 type Replacement struct {
 	// Err is the reason why the cluster cannot spare the nodes.
 	Err error
-	// IsWaivable means that Err concerns only the copy counts, and that none of the nodes is reachable. The operator
+	// IsWaivable means that Err concerns only the copy counts, and that none of the nodes is running. The operator
 	// may then accept the loss of their copies.
 	IsWaivable bool
 	// ReservationErr is set if the cluster can spare the nodes, but not together with those whose stops are reserved.
@@ -23,7 +23,7 @@ type Replacement struct {
 // EvaluateReplacement returns the verdict on replacing ids at their own addresses.
 func EvaluateReplacement(status adminapi.ClusterStatus, ids []wire.NodeID) Replacement {
 	if err := checkGroupsCanSpare(status, ids); err != nil {
-		return Replacement{Err: err, IsWaivable: !hasReachableNode(status, ids) && checkGroupsCanSpare(omitCopyCounts(status), ids) == nil}
+		return Replacement{Err: err, IsWaivable: !hasRunningNode(status, ids) && checkGroupsCanSpare(omitCopyCounts(status), ids) == nil}
 	}
 	return Replacement{ReservationErr: checkStopWithReservedStops(status, ids, func(stopped []wire.NodeID) error { return checkGroupsCanSpare(status, stopped) })}
 }

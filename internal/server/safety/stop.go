@@ -29,9 +29,12 @@ func checkStop(status adminapi.ClusterStatus, nodes []nodeState, ids []wire.Node
 	return cmp.Or(checkError, memberError)
 }
 
-// checkStopIsPossible returns an error if checkStop refuses ids for their zones, and would do so with every node
-// healthy. Waiting cannot end that error.
+// checkStopIsPossible returns an error if checkStop refuses ids for the cluster's size or their zones, and would do so with
+// every node healthy. Waiting cannot end that error.
 func checkStopIsPossible(status adminapi.ClusterStatus, ids []wire.NodeID) error {
+	if nodeCount := len(status.NodeHealth); placement.GetMajority(nodeCount) == nodeCount {
+		return errors.New("a cluster of one or two nodes can spare none: restart them without an approval, and accept that requests fail meanwhile")
+	}
 	var healthy adminapi.ClusterStatus
 	for _, node := range status.NodeHealth {
 		healthy.NodeHealth = append(healthy.NodeHealth, adminapi.NodeHealth{ID: node.ID, Zone: node.Zone, IsDraining: node.IsDraining, IsReachable: true})

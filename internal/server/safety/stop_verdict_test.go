@@ -103,6 +103,34 @@ func TestAbsencesDelayOnlyTheStopsThatMayEndWithAnEmptyDisk(t *testing.T) {
 	}
 }
 
+func TestClusterWithoutASpareNodeFailsPermanently(t *testing.T) {
+	for nodeCount := 1; nodeCount <= 3; nodeCount++ {
+		status, members := newStatusWithHosts(nodeCount, nodeCount), listIDRange(0, wire.NodeID(nodeCount))
+		status.Shards = []adminapi.ShardStatus{{IsAvailable: true, Members: members, ActiveMembers: members[:min(nodeCount, 2)]}}
+		for _, selectsBatch := range []bool{false, true} {
+			verdict := EvaluateStop(status, adminapi.StopCheck{IDs: []wire.NodeID{0}, SelectsBatch: selectsBatch})
+			if verdict.Obstacle == "" || verdict.IsPermanent != (nodeCount < 3) {
+				t.Errorf("nodeCount = %d, selectsBatch = %t: got %+v", nodeCount, selectsBatch, verdict)
+			}
+		}
+	}
+}
+
+func TestBatchWaitsForTheCopiesOfManyLostDrainingNodes(t *testing.T) {
+	for lostCount, isApproved := range map[wire.NodeID]bool{1: true, 30: false} {
+		lost := listIDRange(100-lostCount, 100)
+		status := markUnreachable(newStatusWithHosts(100, 100), lost)
+		status.AbsentNodes, status.InactiveNodeCount = lost, len(lost)
+		for _, id := range lost {
+			status.NodeHealth[id].IsDraining = true
+		}
+		status.Shards = []adminapi.ShardStatus{{IsAvailable: true, Copies: adminapi.CopySummary{MinCopyCount: 1, UnderReplicatedPageCount: 1}}}
+		if verdict := EvaluateStop(status, adminapi.StopCheck{IDs: []wire.NodeID{0}, SelectsBatch: true}); (verdict.Obstacle == "") != isApproved {
+			t.Errorf("lostCount = %d: got the obstacle %q, expected isApproved = %t", lostCount, verdict.Obstacle, isApproved)
+		}
+	}
+}
+
 func BenchmarkBatchSelection(b *testing.B) {
 	status := markUnreachable(newStatusWithHosts(4096, 4096), listIDRange(3687, 4096))
 	for shard := range wire.NodeID(129) {
