@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
@@ -87,8 +88,11 @@ func printNodeHealth(table io.Writer, status adminapi.ClusterStatus) {
 	if !expiring.CertificateExpiresAt.IsZero() {
 		fmt.Fprintf(table, "Certificates:\tfirst expiry at %s, on node %d\n", expiring.CertificateExpiresAt.UTC().Format(time.RFC3339), expiring.ID)
 	}
-	if ids := status.SelectNodes(func(node adminapi.NodeHealth) bool { return !node.IsReachable && !node.HasFormatMismatch }); len(ids) > 0 {
+	if ids := status.SelectNodes(func(node adminapi.NodeHealth) bool { return !node.IsRunning() }); len(ids) > 0 {
 		fmt.Fprintf(table, "Unreachable:\t%s\n", adminapi.FormatNodeList(ids))
+		if status.ActiveFormat == 0 {
+			fmt.Fprintf(table, "\tthe node that answered has a format before %d, and cannot reach an upgraded node: upgrade all nodes at once\n", wire.FirstRollingFormat)
+		}
 	}
 	printPublicAccess(table, status.PublicAccess)
 	for _, fault := range listNodeFaults(status) {

@@ -55,3 +55,13 @@ func TestCheckNamesTheFormatThatANodeNeeds(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusOfAFormatWithoutRollingUpgradesExplainsUnreachableNodes(t *testing.T) {
+	for _, format := range []wire.Format{0, wire.FirstRollingFormat} {
+		status := adminapi.ClusterStatus{NodeCount: 2, ActiveFormat: format, NodeHealth: []adminapi.NodeHealth{{ID: 0, IsReachable: true}, {ID: 1}}}
+		var output strings.Builder
+		if err := printStatus(&output, status, false); err != nil || strings.Contains(output.String(), "upgrade all nodes at once") != (format == 0) {
+			t.Errorf("ActiveFormat = %d: got %q and error %v", format, output.String(), err)
+		}
+	}
+}

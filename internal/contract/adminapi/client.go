@@ -142,7 +142,7 @@ func (client *Client) getErrorHint(err error) string {
 	case errors.Is(err, ErrAccessProofRequired):
 		return fmt.Sprintf(" (then repeat the command with --admin-url %s)", client.adminURL)
 	case errors.Is(err, publicapi.ErrUnknownPath):
-		return " (--admin-url needs the port of admin_listen, not that of public_listen)"
+		return " (--admin-url needs the port of admin_listen, not that of public_listen, and a node whose release has this command)"
 	case strings.HasPrefix(client.adminURL, "http://") && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)):
 		return " (if the node has admin_tls, use an https URL)"
 	default:

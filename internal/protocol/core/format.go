@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -16,7 +18,7 @@ func (n *Node) Read(request api.ReadRequest, done func(api.ReadResult, error)) {
 	if err := n.checkOwnFormat(); err != nil {
 		done(api.ReadResult{}, err)
 	} else {
-		n.Coordinator.Read(request, done)
+		n.Coordinator.Read(request, addFormatMismatch(n, done))
 	}
 }
 
@@ -25,7 +27,20 @@ func (n *Node) Authorize(hash wire.Digest, roles wire.Roles, done func(wire.Toke
 	if err := n.checkOwnFormat(); err != nil {
 		done(wire.Token{}, err)
 	} else {
-		n.Coordinator.Authorize(hash, roles, done)
+		n.Coordinator.Authorize(hash, roles, addFormatMismatch(n, done))
+	}
+}
+
+// addFormatMismatch names the programs of the peers as the cause of a timeout, on a node that no shard has served since its start.
+func addFormatMismatch[Result any](n *Node, done func(Result, error)) func(Result, error) {
+	if n.isReady {
+		return done
+	}
+	return func(result Result, err error) {
+		if mismatch := n.checkPeerFormats(); mismatch != nil && errors.Is(err, api.ErrUnavailable) {
+			err = fmt.Errorf("%w: %w", err, mismatch)
+		}
+		done(result, err)
 	}
 }
 
@@ -45,14 +60,18 @@ func (n *Node) checkOwnFormat() error {
 	return nil
 }
 
+// checkPeerFormats returns an *api.PeerFormatError if a peer has lately shown that it does not run the active format.
+func (n *Node) checkPeerFormats() error {
+	if notice := n.endpoint.FindAnyFormatMismatch(n.endpoint.Clock.Now() - formatMismatchLifetime); notice != nil {
+		return &api.PeerFormatError{PeerFormat: notice.Formats.Newest, ActiveFormat: n.endpoint.GetActiveFormat()}
+	}
+	return nil
+}
+
 // describeFormatMismatch returns api.NodeStatus.FormatMismatch.
 func (n *Node) describeFormatMismatch() string {
-	if err := n.endpoint.CheckFormat(); err != nil {
+	if err := cmp.Or(n.endpoint.CheckFormat(), n.checkPeerFormats()); err != nil {
 		return err.Error()
-	}
-	if notice := n.endpoint.FindAnyFormatMismatch(n.endpoint.Clock.Now() - formatMismatchLifetime); notice != nil {
-		return fmt.Sprintf("a peer's program has format %d and does not run format %d, which every node of this cluster needs",
-			notice.Formats.Newest, n.endpoint.GetActiveFormat())
 	}
 	return ""
 }

@@ -7,6 +7,7 @@ import (
 
 // Write implements api.Operations.
 func (n *Node) Write(request api.WriteRequest, done func(api.WriteResult, error)) {
+	done = addFormatMismatch(n, done)
 	startWrite := func(err error) {
 		if err != nil {
 			done(api.WriteResult{Outcome: api.OutcomeNotAttempted}, err)

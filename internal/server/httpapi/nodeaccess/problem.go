@@ -40,14 +40,22 @@ func GetProblem(err error) *publicapi.Problem {
 		return publicapi.ErrTooManyImports.WithDetail(`"shiftkv import status" lists them, and "shiftkv import abort" ends one`)
 	case errors.Is(err, api.ErrRestoreEnded):
 		return publicapi.ErrPreconditionFailed.WithDetail("%v", api.ErrRestoreEnded)
-	case errors.Is(err, api.ErrNoClusterTime):
-		return publicapi.ErrUnavailable.WithDetail("no majority of the nodes reported the same time: check their clocks and connections")
 	default:
-		if mismatch, isMismatch := errors.AsType[*wire.FormatError](err); isMismatch {
-			return publicapi.ErrFormatMismatch.WithDetail("%v", mismatch)
-		}
-		return publicapi.ErrUnavailable
+		return getUnavailableProblem(err)
 	}
+}
+
+func getUnavailableProblem(err error) *publicapi.Problem {
+	if mismatch, isMismatch := errors.AsType[*wire.FormatError](err); isMismatch {
+		return publicapi.ErrFormatMismatch.WithDetail("%v", mismatch)
+	}
+	if mismatch, isMismatch := errors.AsType[*api.PeerFormatError](err); isMismatch {
+		return publicapi.ErrUnavailable.WithDetail("%v", mismatch)
+	}
+	if errors.Is(err, api.ErrNoClusterTime) {
+		return publicapi.ErrUnavailable.WithDetail("no majority of the nodes reported the same time: check their clocks and connections")
+	}
+	return publicapi.ErrUnavailable
 }
 
 // ToProblem is GetProblem for an error that may already be a problem.
