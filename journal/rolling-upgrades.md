@@ -54,6 +54,8 @@ A rollback under `ok-to-stop` has a reservation, which the check counts, and on 
 - A program two formats ahead would have finalized the upgrade by accident, had it started at its own oldest format. It starts at the newest that it knows to be finalized, and waits.
 - The first mixed seeds could leave two of five nodes on the old program for three minutes, and one of 300 missed its minimum coverage. An old program after a finalization now ends like any other fault.
 - Against real processes of `c3d337a`, `upgrade status` printed "format 0" and "complete". It now says that there is no rolling upgrade from there.
+- "A node with the wrong program is behind a partition" is right for the protocol, and was wrong for the operator's guards. They took unreachable for lost, so `node remove --lost-shard` removed a running old node of a real cluster with its copies. They now ask whether a node runs.
+- Among nodes of `c3d337a`, an upgraded node's writes blamed the clocks, and its reads gave no cause. A node that has not been ready since its start now adds its peers' format to such errors. `status --check` through an old node still exits with 0, because that node reports the upgraded ones only as unreachable.
 
 ## Evidence
 
