@@ -107,6 +107,18 @@ groups:
           summary: A node handles over 100 requests a second, and over 4 times the mean.
           runbook: docs/runbook.md#attack
 
+      # The rule of "shiftkv top". ShiftkvLoadImbalance misses refused handshakes, and its mean rises with the flood.
+      - alert: ShiftkvNodeFlooded
+        expr: |
+          rate(shiftkv_http_requests_total[2m]) + rate(shiftkv_http_dropped_connections_total[2m]) + rate(shiftkv_http_refused_handshakes_total[2m]) > 100
+          > on (job) group_left 4 * quantile by (job) (0.5,
+            rate(shiftkv_http_requests_total[2m]) + rate(shiftkv_http_dropped_connections_total[2m]) + rate(shiftkv_http_refused_handshakes_total[2m]))
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node gets over 100 requests and dropped connections a second, and over 4 times the median.
+          runbook: docs/runbook.md#attack
+
       - alert: ShiftkvConnectionsDropped
         expr: rate(shiftkv_http_dropped_connections_total[2m]) > 10
         for: 5m

@@ -425,3 +425,34 @@ tests:
       - expr: count by (alertname, peer) (ALERTS{alertname=~".*PublicURL.*", alertstate="firing"})
         eval_time: 12m
         exp_samples: []
+
+  # The flood of node a consists of refused handshakes.
+  - interval: 1m
+    input_series:
+      - series: shiftkv_http_requests_total{job="shiftkv", instance="a"}
+        values: 0+2400x30
+      - series: shiftkv_http_dropped_connections_total{job="shiftkv", instance="a"}
+        values: 0x30
+      - series: shiftkv_http_refused_handshakes_total{job="shiftkv", instance="a"}
+        values: 0x10 60000+60000x19
+      - series: shiftkv_http_requests_total{job="shiftkv", instance="b"}
+        values: 0+2400x30
+      - series: shiftkv_http_dropped_connections_total{job="shiftkv", instance="b"}
+        values: 0x30
+      - series: shiftkv_http_refused_handshakes_total{job="shiftkv", instance="b"}
+        values: 0x30
+      - series: shiftkv_http_requests_total{job="shiftkv", instance="c"}
+        values: 0+2400x30
+      - series: shiftkv_http_dropped_connections_total{job="shiftkv", instance="c"}
+        values: 0x30
+      - series: shiftkv_http_refused_handshakes_total{job="shiftkv", instance="c"}
+        values: 0x30
+    alert_rule_test:
+      - {alertname: ShiftkvNodeFlooded, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvNodeFlooded
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: The node gets over 100 requests and dropped connections a second, and over 4 times the median.
+              runbook: docs/runbook.md#attack

@@ -26,7 +26,7 @@ func AddCommands(root *cobra.Command) {
 		setup.NewParentCommand("relocation", "Start, pause and resume relocation", newRelocationStartCommand(),
 			newPauseCommand("pause", "Pause relocation; rotation continues", true), newPauseCommand("resume", "Resume relocation", false)),
 		setup.NewParentCommand("upgrade", "Follow and finalize a rolling upgrade", newUpgradeStatusCommand(), newUpgradeFinalizeCommand()),
-		newRotateCommand(), newExposureCommand(), newOffboardCommand(), newExplainCommand(), newAuditCommand(),
+		newRotateCommand(), newExposureCommand(), newOffboardCommand(), newExplainCommand(), newAuditCommand(), newTopCommand(),
 	)
 	for _, parent := range root.Commands() {
 		switch parent.Name() {

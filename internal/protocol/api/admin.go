@@ -165,6 +165,12 @@ type NodeStatus struct {
 	FormatMismatch string
 }
 
+// NodeTraffic is a node of the roster. Report is nil if the node did not answer.
+type NodeTraffic struct {
+	wire.Node
+	Report *wire.TrafficReport
+}
+
 // ReportedNode is a node of the roster. Report is nil if the node did not answer.
 type ReportedNode struct {
 	wire.Node

@@ -79,6 +79,8 @@ type Operations interface {
 	CollectNodeReports(done func([]ReportedNode, error))
 	// CollectRecentNodeReports is CollectNodeReports, except that the nodes of a large cluster report their last periodic probe.
 	CollectRecentNodeReports(done func([]ReportedNode, error))
+	// CollectTrafficReports asks every node of the roster for its traffic. It needs no shard. Callers share the result, and must not change it.
+	CollectTrafficReports(done func([]NodeTraffic, error))
 	// CheckOwnStreams returns wire.NodeReport.AreStreamsBlocked for this node.
 	CheckOwnStreams(done func(areBlocked bool, err error))
 	// GetNodeStatus describes this node, without contacting any other.

@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"catalogtable", "legacy"},
 	{"api", "env", "hedging", "index", "contract/entrycodec", "config", "lab/history"},
 	{"clustertime"},
-	{"rpc", "eventloop", "transport", "contract/publicapi", "sim/simenv", "httpapi/admission"},
+	{"rpc", "eventloop", "transport", "contract/publicapi", "sim/simenv", "httpapi/admission", "httpapi/traffic"},
 	{"directory", "storage", "auth", "httpapi/listener"},
 	{"groupclient"},
 	{"statetransfer"},

@@ -122,6 +122,7 @@ var messageTypes = []Value{
 	new(NodeStepRequest),
 	new(CopySequenceRequest), new(CopySequenceReply),
 	new(StopNotice),
+	new(TrafficRequest), new(TrafficReport),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

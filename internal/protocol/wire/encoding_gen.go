@@ -5549,6 +5549,58 @@ func (z *InventoryRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ItemRate) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendBool(o, z.IsTruncated)
+	o = msgp.AppendUint64(o, uint64(z.Rate))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ItemRate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Name, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Name")
+		return
+	}
+	z.IsTruncated, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsTruncated")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rate")
+			return
+		}
+		z.Rate = Rate(zb0002)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ItemRate) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z KeyHash) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))
@@ -8388,6 +8440,34 @@ func (z *RangeUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RangeUpdate) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.End) + msgp.Uint64Size + z.Added.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Rate) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Rate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Rate(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Rate) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 
@@ -13194,6 +13274,238 @@ func (z *TokenTag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z TokenTag) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TrafficReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 10
+	o = append(o, 0x9a)
+	o = msgp.AppendUint64(o, uint64(z.RequestRate))
+	o = msgp.AppendUint64(o, uint64(z.RefusalRate))
+	o = msgp.AppendUint64(o, uint64(z.DroppedConnectionRate))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o, err = z.Keys[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Prefixes)))
+	for za0002 := range z.Prefixes {
+		o, err = z.Prefixes[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefixes", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tokens)))
+	for za0003 := range z.Tokens {
+		o, err = z.Tokens[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tokens", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Clients)))
+	for za0004 := range z.Clients {
+		o, err = z.Clients[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Clients", za0004)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.HasProbe)
+	o = msgp.AppendBool(o, z.IsProbedPeerServing)
+	o = msgp.AppendUint16(o, uint16(z.ProbedPeer))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TrafficReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestRate")
+			return
+		}
+		z.RequestRate = Rate(zb0002)
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RefusalRate")
+			return
+		}
+		z.RefusalRate = Rate(zb0003)
+	}
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DroppedConnectionRate")
+			return
+		}
+		z.DroppedConnectionRate = Rate(zb0004)
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	if cap(z.Keys) >= int(zb0005) {
+		z.Keys = (z.Keys)[:zb0005]
+	} else {
+		z.Keys = make([]ItemRate, zb0005)
+	}
+	for za0001 := range z.Keys {
+		bts, err = z.Keys[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0001)
+			return
+		}
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Prefixes")
+		return
+	}
+	if cap(z.Prefixes) >= int(zb0006) {
+		z.Prefixes = (z.Prefixes)[:zb0006]
+	} else {
+		z.Prefixes = make([]ItemRate, zb0006)
+	}
+	for za0002 := range z.Prefixes {
+		bts, err = z.Prefixes[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefixes", za0002)
+			return
+		}
+	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tokens")
+		return
+	}
+	if cap(z.Tokens) >= int(zb0007) {
+		z.Tokens = (z.Tokens)[:zb0007]
+	} else {
+		z.Tokens = make([]ItemRate, zb0007)
+	}
+	for za0003 := range z.Tokens {
+		bts, err = z.Tokens[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tokens", za0003)
+			return
+		}
+	}
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Clients")
+		return
+	}
+	if cap(z.Clients) >= int(zb0008) {
+		z.Clients = (z.Clients)[:zb0008]
+	} else {
+		z.Clients = make([]ItemRate, zb0008)
+	}
+	for za0004 := range z.Clients {
+		bts, err = z.Clients[za0004].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clients", za0004)
+			return
+		}
+	}
+	z.HasProbe, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasProbe")
+		return
+	}
+	z.IsProbedPeerServing, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsProbedPeerServing")
+		return
+	}
+	{
+		var zb0009 uint16
+		zb0009, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ProbedPeer")
+			return
+		}
+		z.ProbedPeer = NodeID(zb0009)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TrafficReport) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += z.Keys[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Prefixes {
+		s += z.Prefixes[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Tokens {
+		s += z.Tokens[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Clients {
+		s += z.Clients[za0004].Msgsize()
+	}
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z TrafficRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 0
+	o = append(o, 0x90)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TrafficRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 0 {
+		err = msgp.ArrayError{Wanted: 0, Got: zb0001}
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TrafficRequest) Msgsize() (s int) {
+	s = 1
 	return
 }
 

@@ -59,6 +59,7 @@ var adminTokenRoutes = []tokenRoute{
 	{method: "GET", target: "/metrics", source: api.SourceAnyShard, isHealth: true, placement: []string{"shiftkv_groups", "shiftkv_peer_requests_total"}},
 	{method: "GET", target: "/v1/status", isHealth: true, placement: []string{`"members":[0`, `"active_members":[0`}},
 	{method: "GET", target: "/v1/node", isHealth: true, placement: []string{`"members":[0`, `"group_count":3`}},
+	{method: "GET", target: "/v1/traffic", isHealth: true, placement: []string{"busy/key"}},
 	{method: "GET", target: "/v1/nodes/health", source: api.SourceAnyShard, isHealth: true},
 	{method: "GET", target: "/v1/cluster-file", source: api.SourceAnyShard, isHealth: true},
 	{method: "GET", target: "/v1/action-ticket", source: api.SourceAnyShard, isHealth: true},

@@ -132,6 +132,11 @@ func (server *Server) Shutdown(ctx context.Context) error {
 // GetClientRequestCount returns the number of requests that the public listener has received.
 func (server *Server) GetClientRequestCount() uint64 { return server.metrics.RequestCount.Load() }
 
+// GetTrafficReport describes the last seconds of the public listener.
+func (server *Server) GetTrafficReport() wire.TrafficReport {
+	return server.public.GetConnections().GetTrafficMonitor().GetReport(time.Now())
+}
+
 // GetPublicAddress returns the address that the public listener is bound to.
 func (server *Server) GetPublicAddress() string { return server.public.GetAddress() }
 

@@ -48,6 +48,16 @@ func (n *Node) reportProcess(report *wire.NodeReport) {
 	report.IsDiskFull = !report.IsDiskStalled && n.store.GetSpaceLevel() != env.SpaceSufficient
 }
 
+func (n *Node) getTrafficReport() (report wire.TrafficReport) {
+	if n.isListening.Load() {
+		report = n.server.GetTrafficReport()
+	}
+	if probe := n.publicMonitor.latest.Load(); probe != nil {
+		report.HasProbe, report.ProbedPeer, report.IsProbedPeerServing = true, probe.peer, probe.isServing
+	}
+	return report
+}
+
 func (n *Node) probeCertificates(report *wire.NodeReport, done func()) {
 	runProbe(n.loop, done, func(complete func(func())) {
 		go func() {

@@ -200,6 +200,7 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 			n.startsAlone = len(n.core.GetNodeStatus().Nodes) == 1
 			n.core.AddReporter(n.served.reportReadiness)
 			n.core.AddReporter(n.reportProcess)
+			n.core.SetTrafficReporter(n.getTrafficReport)
 			n.core.AddProbe(n.probeDisk)
 			n.core.AddProbe(n.probeCertificates)
 		}

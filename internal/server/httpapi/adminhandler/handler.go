@@ -82,6 +82,7 @@ func New(node *nodeaccess.Node, config Config, metrics *listener.RequestMetrics)
 		adminapi.AuditPath:   {http.MethodGet, wire.RoleAdmin, handler.confirmAfter(handler.serveAuditLog)},
 		adminapi.NodePath:    {http.MethodGet, wire.RoleAdmin, handler.requireReader(handler.serveNodeStatus)},
 		adminapi.LayoutPath:  {http.MethodGet, wire.RoleAdmin, handler.confirmAfter(handler.serveLayout)},
+		adminapi.TrafficPath: {http.MethodGet, wire.RoleAdmin, handler.requireReader(handler.serveTraffic)},
 		adminapi.StatusPath:  {http.MethodGet, wire.RoleAdmin, handler.requireReader(handler.serveClusterStatus)},
 	}
 	handler.addOperationRoutes()

@@ -126,6 +126,18 @@ func (handler *Handler) serveNodeStatus(_ *listener.Request, token wire.Token) l
 	return nodeaccess.NewResultResponse(document, err)
 }
 
+func (handler *Handler) serveTraffic(_ *listener.Request, token wire.Token) listener.Response {
+	traffic, err := runQuery(handler, token, handler.service.GetTraffic)
+	if err != nil {
+		return nodeaccess.NewResultResponse(nil, err)
+	}
+	isConfirmed, err := handler.node.TryConfirmToken(token, api.SourceSystemShard)
+	if !isConfirmed {
+		traffic.OmitItems()
+	}
+	return nodeaccess.NewResultResponse(traffic, err)
+}
+
 // serveMetrics accepts the confirmation of any shard, so that the scrapes of all nodes do not load one group.
 func (handler *Handler) serveMetrics(_ *listener.Request, token wire.Token) listener.Response {
 	families, err := handler.registry.Gather()

@@ -257,6 +257,15 @@ func (backend *Backend) MeasureClusterTime(done func(wire.Timestamp, error)) {
 	done(backend.GetNodeStatus().Time, nil)
 }
 
+// CollectTrafficReports implements api.Operations, as if every node had reads of the key "busy/key".
+func (backend *Backend) CollectTrafficReports(done func([]api.NodeTraffic, error)) {
+	var nodes []api.NodeTraffic
+	for _, node := range backend.Status.Nodes {
+		nodes = append(nodes, api.NodeTraffic{Node: node, Report: &wire.TrafficReport{Keys: []wire.ItemRate{{Name: "busy/key", Rate: 1}}}})
+	}
+	done(nodes, nil)
+}
+
 // CollectNodeReports implements api.Operations.
 func (backend *Backend) CollectNodeReports(done func([]api.ReportedNode, error)) {
 	backend.ProbeCount++

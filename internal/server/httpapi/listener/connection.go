@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/traffic"
 )
 
 const (
@@ -31,6 +32,20 @@ func NewClientAddress(address netip.Addr) ClientAddress {
 		clear(result[8:])
 	}
 	return result
+}
+
+// String returns an IPv4 address, or an IPv6 prefix in CIDR notation.
+func (client ClientAddress) String() string {
+	address := netip.AddrFrom16(client).Unmap()
+	if address.Is4() {
+		return address.String()
+	}
+	return netip.PrefixFrom(address, 64).String()
+}
+
+func getClientAddress(socket net.Conn) ClientAddress {
+	remote, _ := socket.RemoteAddr().(*net.TCPAddr)
+	return NewClientAddress(remote.AddrPort().Addr())
 }
 
 // Connection is an accepted socket and its entry in a ConnectionTable.
@@ -73,6 +88,9 @@ func getConnection(stream net.Conn) *Connection {
 
 // GetShedder returns the listener's count of free read slots, which the handler must keep current.
 func (connection *Connection) GetShedder() *admission.Shedder { return connection.table.GetShedder() }
+
+// GetTrafficMonitor returns that of the listener, to which the handler must pass its requests.
+func (connection *Connection) GetTrafficMonitor() *traffic.Monitor { return connection.table.monitor }
 
 // IsDraining reports whether the listener is shutting down.
 func (connection *Connection) IsDraining() bool { return connection.table.isDraining.Load() }
@@ -135,7 +153,7 @@ func (connection *Connection) Read(buffer []byte) (int, error) {
 	}
 	table := connection.table
 	if isShort := table.evictForMemory(time.Now()); connection.isHTTP2 && (isShort || !table.pacers.input.Admit(connection.Client, 1)) {
-		table.droppedCount.Add(1)
+		table.countDrop(&table.droppedCount, connection.Client)
 		_ = connection.Close()
 		return 0, net.ErrClosed
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/traffic"
 )
 
 const (
@@ -32,6 +33,7 @@ type ConnectionTable struct {
 	hashSeed   maphash.Seed
 	pacers     *pacers
 	shedder    admission.Shedder
+	monitor    *traffic.Monitor
 	isDraining atomic.Bool
 	drained    chan struct{}
 	// droppedCount counts evicted and refused connections.
@@ -48,7 +50,7 @@ type ConnectionTable struct {
 func NewConnectionTable(limit int) *ConnectionTable {
 	return &ConnectionTable{
 		guard: newMemoryGuard(limit), createdAt: time.Now(), hashSeed: maphash.MakeSeed(), pacers: newPacers(runtime.Gosched),
-		drained: make(chan struct{}), clientCounts: make(map[ClientAddress]*int),
+		drained: make(chan struct{}), clientCounts: make(map[ClientAddress]*int), monitor: traffic.NewMonitor(time.Now()),
 	}
 }
 
@@ -72,7 +74,7 @@ func (table *ConnectionTable) Add(socket net.Conn, now time.Time) *Connection {
 		}
 		evicted := table.selectEviction(ownCount, now)
 		if evicted == nil {
-			table.droppedCount.Add(1)
+			table.countDrop(&table.droppedCount, added.Client)
 			return nil
 		}
 		table.evict(evicted)
@@ -157,7 +159,7 @@ func (table *ConnectionTable) expireIdleConnections() {
 }
 
 func (table *ConnectionTable) evict(evicted *Connection) {
-	table.droppedCount.Add(1)
+	table.countDrop(&table.droppedCount, evicted.Client)
 	table.remove(evicted)
 	evicted.interrupt()
 }
@@ -182,6 +184,17 @@ func (table *ConnectionTable) remove(removed *Connection) {
 
 // GetShedder returns the count of free read slots that the connections share.
 func (table *ConnectionTable) GetShedder() *admission.Shedder { return &table.shedder }
+
+// GetTrafficMonitor returns the monitor that the connections share.
+func (table *ConnectionTable) GetTrafficMonitor() *traffic.Monitor { return table.monitor }
+
+// countDrop records in counter and in the monitor that a connection of client was refused or evicted.
+func (table *ConnectionTable) countDrop(counter *atomic.Uint64, client ClientAddress) {
+	counter.Add(1)
+	if weight := table.monitor.DrawWeight(time.Now()); weight > 0 {
+		table.monitor.AddSample(traffic.Sample{Weight: weight, Client: client.String(), IsDroppedConnection: true})
+	}
+}
 
 // GetCount returns the number of open connections.
 func (table *ConnectionTable) GetCount() int {

@@ -21,7 +21,7 @@ func (table *ConnectionTable) getHandshakeRefusal() []byte {
 
 // refuseHandshake closes socket, to which nothing has been written.
 func (table *ConnectionTable) refuseHandshake(socket net.Conn) {
-	table.refusedHandshakeCount.Add(1)
+	table.countDrop(&table.refusedHandshakeCount, getClientAddress(socket))
 	if message := table.getHandshakeRefusal(); message != nil {
 		_, _ = socket.Write(message)
 	}
@@ -32,8 +32,12 @@ func (table *ConnectionTable) refuseHandshake(socket net.Conn) {
 func (listener *Listener) refuseQueuedHandshakes() {
 	socket, err := listener.socket.(syscall.Conn).SyscallConn()
 	table := listener.connections
-	for err == nil && table.shedder.IsFull(time.Now()) && refuseQueuedConnection(socket, table.getHandshakeRefusal()) {
+	for err == nil && table.shedder.IsFull(time.Now()) {
+		client, wasQueued := refuseQueuedConnection(socket, table.getHandshakeRefusal())
+		if !wasQueued {
+			return
+		}
 		table.shedder.CountRefusal()
-		table.refusedHandshakeCount.Add(1)
+		table.countDrop(&table.refusedHandshakeCount, client)
 	}
 }

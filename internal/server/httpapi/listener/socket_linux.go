@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -170,18 +171,24 @@ func isReset(socket net.Conn) bool { return getTCPInfo(socket).State == unix.BPF
 
 // refuseQueuedConnection takes one connection from the accept queue of socket, sends it message, and closes it. It returns false if
 // there was none. That takes 3 system calls, where a net.Conn takes 8.
-func refuseQueuedConnection(socket syscall.RawConn, message []byte) (wasQueued bool) {
+func refuseQueuedConnection(socket syscall.RawConn, message []byte) (client ClientAddress, wasQueued bool) {
 	_ = socket.Control(func(listenDescriptor uintptr) {
-		descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, listenDescriptor, 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+		var remote unix.RawSockaddrInet6
+		size := uint32(unsafe.Sizeof(remote))
+		descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, listenDescriptor, uintptr(unsafe.Pointer(&remote)), uintptr(unsafe.Pointer(&size)),
+			unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
 		if wasQueued = errno == 0; !wasQueued {
 			return
+		}
+		if client = NewClientAddress(netip.AddrFrom16(remote.Addr)); remote.Family == unix.AF_INET {
+			client = NewClientAddress(netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(&remote)).Addr))
 		}
 		if len(message) > 0 {
 			_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(&message[0])), uintptr(len(message)), unix.MSG_NOSIGNAL, 0, 0)
 		}
 		_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, descriptor, 0, 0)
 	})
-	return wasQueued
+	return client, wasQueued
 }
 
 // getTCPInfo returns the zero value after an error.

@@ -20,7 +20,9 @@ func writeWithMoreToFollow(socket net.Conn, buffer []byte) (int, error) { return
 
 func isReset(net.Conn) bool { return false }
 
-func refuseQueuedConnection(syscall.RawConn, []byte) bool { return false }
+func refuseQueuedConnection(syscall.RawConn, []byte) (ClientAddress, bool) {
+	return ClientAddress{}, false
+}
 
 // socketPoller exists only on Linux. Elsewhere each connection has a goroutine.
 type socketPoller struct{}

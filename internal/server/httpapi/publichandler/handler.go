@@ -2,7 +2,6 @@
 package publichandler
 
 import (
-	"bytes"
 	"net/http"
 	"slices"
 	"strconv"
@@ -14,6 +13,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/listener"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/nodeaccess"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/traffic"
 )
 
 // Handler serves clients. Nothing that it sends depends on placement.
@@ -68,10 +68,17 @@ func (handler *Handler) ServeRequest(request *listener.Request) listener.Respons
 		request.AdmitRequest()
 	}
 	moveParametersToHeaders(request)
+	if !request.IsContinued {
+		sampleRequest(request)
+	}
 	requestID, _ := request.Headers.GetHeader(publicapi.RequestIDHeader)
 	summary := requestSummary{startedAt: request.GetReadTime(), id: string(requestID), shedder: request.Connection.GetShedder()}
+	summary.monitor, summary.keyCount = request.Connection.GetTrafficMonitor(), 1
 	var result listener.Response
 	summary.operation, result = handler.routeBoundRequest(request)
+	if summary.operation == "batch" {
+		summary.keyCount = request.CountKeys()
+	}
 	call, isPending := result.Pending.(*readCall)
 	if !isPending {
 		handler.completeResponse(&summary, &result)
@@ -88,6 +95,8 @@ type requestSummary struct {
 	operation, id string
 	startedAt     time.Time
 	shedder       *admission.Shedder
+	monitor       *traffic.Monitor
+	keyCount      int
 }
 
 // completeResponse names the cluster and the request in result, and counts it.
@@ -96,6 +105,9 @@ func (handler *Handler) completeResponse(summary *requestSummary, result *listen
 	if isKeyRead := summary.operation == "read" || summary.operation == "batch"; isKeyRead && summary.shedder.IsClusterOverloaded.Load() &&
 		slices.Contains(result.ExtraHeaders, listener.Header{Name: publicapi.ProblemHeader, Value: publicapi.ErrOverloaded.Type}) {
 		result.ExtraHeaders = append(result.ExtraHeaders, listener.Header{Name: publicapi.OverloadHeader, Value: publicapi.ClusterOverload})
+	}
+	if result.Status == http.StatusTooManyRequests || result.Status == http.StatusServiceUnavailable {
+		summary.monitor.CountRefusals(summary.keyCount)
 	}
 	if result.Status != http.StatusContinue {
 		handler.metrics.RecordResponse(summary.operation, result.Status, time.Since(summary.startedAt))
@@ -111,7 +123,7 @@ func (handler *Handler) routeRequest(request *listener.Request) (string, listene
 	}
 	path, query := listener.SplitTarget(request.Target)
 	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
-	if suffix, hasPrefix := bytes.CutPrefix(path, []byte(publicapi.KeyValuePath)); hasPrefix && (len(suffix) == 0 || suffix[0] == '/') {
+	if suffix, isKeyPath := cutKeyPath(path); isKeyPath {
 		switch {
 		case isRead:
 			return "read", handler.serveRead(request, suffix, query)
