@@ -1,0 +1,16 @@
+"""Client of the shiftkv key-value store."""
+
+from ._client import Client, Item
+from ._errors import ConflictError, ShiftKVError, WriteError, WriteFailedError, WriteUnknownError
+from ._write_id import create_write_id
+
+__all__ = [
+    "Client",
+    "ConflictError",
+    "Item",
+    "ShiftKVError",
+    "WriteError",
+    "WriteFailedError",
+    "WriteUnknownError",
+    "create_write_id",
+]

@@ -1,0 +1,158 @@
+"""One HTTP exchange with one node, and the checks that bind its response to the request."""
+
+import contextlib
+import http.client
+import json
+import secrets
+import socket
+import ssl
+import threading
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from ._cluster import Endpoint
+from ._errors import ShiftKVError
+
+MAX_VALUE_SIZE = 1 << 20
+LARGE_BODY_SIZE = 1 << 16
+PROBLEM_TYPE_PREFIX = "urn:shiftkv:problem:"
+# Frees a silent node for another attempt, which a small cluster needs after lost replies.
+SOCKET_TIMEOUT_SECONDS = 5.0
+MAX_RETRY_AFTER_SECONDS = 10
+
+
+@dataclass(frozen=True)
+class Request:
+    method: str
+    target: str
+    headers: Mapping[str, str] = field(default_factory=dict, repr=False)
+    body: bytes | None = None
+
+
+@dataclass(frozen=True)
+class Reply:
+    """`status` is 0, and `error` is set, unless a node of the cluster has completely answered this request."""
+
+    status: int = 0
+    body: bytes = b""
+    etag: str = ""
+    error: ShiftKVError | None = None
+    retry_after_seconds: int = 0
+    is_cluster_overloaded: bool = False
+
+    def get_rejection(self) -> ShiftKVError | None:
+        """Return `error` if every other node would respond with it too."""
+        is_final_status = 400 <= self.status < 500 and self.status not in (408, 421, 429)
+        if self.error and is_final_status and self.error.code not in ("size-mismatch", "unknown-path"):
+            return self.error
+        return None
+
+
+class Attempt:
+    """`fetch_reply` runs in its own thread, and another thread may call `cancel`."""
+
+    def __init__(self, endpoint: Endpoint, cluster_id: str, tls_context: ssl.SSLContext | None) -> None:
+        self.is_receiving_large_body = False
+        self._endpoint = endpoint
+        self._cluster_id = cluster_id
+        self._tls_context = tls_context
+        self._request_id = secrets.token_hex(8)
+        # Keeps `cancel` from using a descriptor that has been closed and reused.
+        self._lock = threading.Lock()
+        self._cancellation_socket: socket.socket | None = None
+        self._is_cancelled = False
+
+    def fetch_reply(self, request: Request) -> Reply:
+        try:
+            with contextlib.closing(self._create_connection()) as connection:
+                connection.connect()
+                self._enable_cancellation(connection.sock)
+                return self._exchange_messages(connection, request)
+        except (OSError, ValueError, http.client.HTTPException) as error:
+            return Reply(error=ShiftKVError("network-error", f"{self._endpoint.host}:{self._endpoint.port}: {error!r}"))
+        finally:
+            self.cancel()
+
+    def cancel(self) -> None:
+        """End the exchange. An attempt that is still connecting sends nothing, and ends by its timeout."""
+        with self._lock:
+            self._is_cancelled = True
+            if self._cancellation_socket:
+                with self._cancellation_socket, contextlib.suppress(OSError):
+                    self._cancellation_socket.shutdown(socket.SHUT_RDWR)
+                self._cancellation_socket = None
+
+    def _create_connection(self) -> http.client.HTTPConnection:
+        host, port = self._endpoint.host, self._endpoint.port
+        if self._endpoint.is_tls:
+            return http.client.HTTPSConnection(host, port, timeout=SOCKET_TIMEOUT_SECONDS, context=self._tls_context)
+        return http.client.HTTPConnection(host, port, timeout=SOCKET_TIMEOUT_SECONDS)
+
+    def _enable_cancellation(self, connected_socket: socket.socket) -> None:
+        with self._lock:
+            if self._is_cancelled:
+                raise ConnectionAbortedError("the call has ended")
+            # A plain duplicate, because SSLSocket.shutdown would let a concurrent send continue without TLS.
+            self._cancellation_socket = socket.fromfd(
+                connected_socket.fileno(), connected_socket.family, socket.SOCK_STREAM
+            )
+
+    def _exchange_messages(self, connection: http.client.HTTPConnection, request: Request) -> Reply:
+        headers = {**request.headers, "Shiftkv-Cluster-Id": self._cluster_id, "Shiftkv-Request-Id": self._request_id}
+        if request.body is not None:
+            headers["Shiftkv-Size"] = str(len(request.body))
+        # A node may refuse a request and close the connection before it has read the body.
+        with contextlib.suppress(BrokenPipeError, ConnectionResetError):
+            connection.request(request.method, self._endpoint.base_path + request.target, request.body, headers)
+        with connection.getresponse() as response:
+            self.is_receiving_large_body = parse_integer(response.headers.get("Shiftkv-Size", "")) > LARGE_BODY_SIZE
+            return self._decode_response(response.status, response.headers, response.read(MAX_VALUE_SIZE + 1))
+
+    def _decode_response(self, status: int, headers: http.client.HTTPMessage, body: bytes) -> Reply:
+        # A node that refuses a request unread sends no IDs, but its Retry-After still applies.
+        retry_after_seconds = min(parse_integer(headers.get("Retry-After", "")), MAX_RETRY_AFTER_SECONDS)
+        is_other_cluster = headers.get("Shiftkv-Cluster-Id", self._cluster_id) != self._cluster_id
+        is_cluster_overloaded = headers.get("Shiftkv-Overload") == "cluster" and not is_other_cluster
+        try:
+            self._check_binding(status, headers, body)
+            error = decode_problem(status, headers.get("Shiftkv-Problem", ""), body) if status != 200 else None
+        except ShiftKVError as unexpected_response:
+            return Reply(0, b"", "", unexpected_response, retry_after_seconds, is_cluster_overloaded)
+        return Reply(status, body, headers.get("ETag", ""), error, retry_after_seconds, is_cluster_overloaded)
+
+    def _check_binding(self, status: int, headers: http.client.HTTPMessage, body: bytes) -> None:
+        expected_headers = {
+            "Shiftkv-Cluster-Id": self._cluster_id,
+            "Shiftkv-Request-Id": self._request_id,
+            "Shiftkv-Size": str(len(body)),
+        }
+        for name, expected in expected_headers.items():
+            if headers.get(name) != expected:
+                message = (
+                    f"the response with HTTP status {status} has {name} {headers.get(name)!r}, expected {expected!r}"
+                )
+                raise ShiftKVError("unexpected-response", message)
+
+
+def decode_problem(status: int, problem_type: str, body: bytes) -> ShiftKVError:
+    """Return the error that a node has sent, or raise one if the response is not a problem of the API."""
+    if not problem_type.startswith(PROBLEM_TYPE_PREFIX):
+        raise ShiftKVError("unexpected-response", f"the response with HTTP status {status} has no Shiftkv-Problem")
+    fields = parse_json_object(body)
+    text = ": ".join(str(fields[name]) for name in ("title", "detail") if name in fields)
+    return ShiftKVError(problem_type.removeprefix(PROBLEM_TYPE_PREFIX), f"HTTP {status}: {text!r}")
+
+
+def parse_integer(text: str) -> int:
+    """Return 0 unless `text` is a decimal integer of at most 20 digits."""
+    return int(text) if text.isascii() and text.isdigit() and len(text) <= 20 else 0
+
+
+def parse_json_object(body: bytes) -> dict[str, Any]:
+    """Return an empty dictionary unless `body` is a JSON object."""
+    try:
+        document = json.loads(body)
+    except ValueError:
+        return {}
+    return document if isinstance(document, dict) else {}

@@ -1,0 +1,185 @@
+"""Reads, writes and their outcomes."""
+
+import base64
+import json
+import math
+import re
+import ssl
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import urlencode
+
+from ._attempt import MAX_VALUE_SIZE, Attempt, Reply, Request, parse_integer, parse_json_object
+from ._cluster import parse_endpoints, select_cluster_id
+from ._errors import ConflictError, ShiftKVError, WriteError, WriteFailedError, WriteUnknownError
+from ._failover import Call, Result
+from ._write_id import create_write_id, parse_write_id
+
+MAX_KEY_SIZE = 1024
+
+
+@dataclass(frozen=True)
+class Item:
+    value: bytes
+    version: int
+
+
+class Client:
+    """A client of one cluster. It keeps no connections, so threads and forked processes may share it.
+
+    `endpoints` is the parsed output of `shiftkv endpoints export`, or a list of URLs. Only the cluster that the
+    endpoint list, `cluster_id` or `token` names can answer. Timeouts are in seconds, and cover a whole call.
+    A key or a value of type `str` is encoded as UTF-8.
+    """
+
+    def __init__(
+        self,
+        endpoints: Mapping[str, Any] | Sequence[str],
+        *,
+        token: str | None = None,
+        cluster_id: str | None = None,
+        read_timeout: float = 5.0,
+        write_timeout: float = 15.0,
+        tls_context: ssl.SSLContext | None = None,
+        allow_plaintext_tokens: bool = False,
+    ) -> None:
+        self._endpoints = parse_endpoints(endpoints)
+        if token is not None and not re.fullmatch(r"[!-~]+", token):
+            raise ValueError("token must be printable ASCII, with no space or line break")
+        for endpoint in self._endpoints:
+            if token and not (endpoint.is_tls or endpoint.is_loopback() or allow_plaintext_tokens):
+                raise ValueError(
+                    f"refusing to send token to {endpoint.host} in plain text: use https or allow_plaintext_tokens"
+                )
+        if not (0 < read_timeout < math.inf and 0 < write_timeout < math.inf):
+            raise ValueError(
+                f"read_timeout {read_timeout} and write_timeout {write_timeout} must be positive and finite"
+            )
+        if tls_context is None and any(endpoint.is_tls for endpoint in self._endpoints):
+            tls_context = ssl.create_default_context()
+        self._cluster_id = select_cluster_id(endpoints, cluster_id, token)
+        self._token = token
+        self._read_timeout = read_timeout
+        self._write_timeout = write_timeout
+        self._tls_context = tls_context
+
+    def get(self, key: str | bytes) -> Item | None:
+        """Return the latest value of `key`, or None if it is absent. Raise ShiftKVError if neither is known."""
+        try:
+            return self._run_call(Request("GET", format_key_target(key)), decode_item, self._read_timeout)
+        except ShiftKVError as error:
+            if error.code == "not-found":
+                return None
+            raise
+
+    def put(
+        self,
+        key: str | bytes,
+        value: str | bytes,
+        *,
+        if_version: int | None = None,
+        if_absent: bool = False,
+        write_id: str | None = None,
+    ) -> int:
+        """Return the version once the write is saved. Otherwise raise WriteFailedError or WriteUnknownError.
+
+        A false `if_version` or `if_absent` raises ConflictError. Calls with one `write_id` take effect at most once.
+        """
+        body = encode_bytes("value", value, 0, MAX_VALUE_SIZE)
+        return self._write_key("PUT", key, body, format_condition(if_version, if_absent), write_id)
+
+    def delete(self, key: str | bytes, *, if_version: int | None = None, write_id: str | None = None) -> int:
+        """Delete `key`, which may be absent, with the outcomes of `put`."""
+        return self._write_key("DELETE", key, None, format_condition(if_version, False), write_id)
+
+    def resolve(self, key: str | bytes, write_id: str) -> int:
+        """Return or raise the outcome of an earlier write, as `put` does. A write that is still in progress fails."""
+        write_id = parse_write_id(write_id)
+        body = json.dumps({"key_base64": base64.b64encode(encode_key(key)).decode(), "write_id": write_id}).encode()
+        headers = {**self._format_authorization(), "Content-Type": "application/json"}
+        return self._wait_for_outcome(Request("POST", "/v1/resolve", headers, body), write_id)
+
+    def _write_key(
+        self, method: str, key: str | bytes, body: bytes | None, condition: dict[str, str], caller_id: str | None
+    ) -> int:
+        write_id = create_write_id() if caller_id is None else parse_write_id(caller_id)
+        headers = {
+            **self._format_authorization(),
+            **condition,
+            "Idempotency-Key": write_id,
+            "Shiftkv-Write-Id": write_id,
+        }
+        request = Request(method, format_key_target(key), headers, body)
+        return self._wait_for_outcome(request, write_id)
+
+    def _wait_for_outcome(self, request: Request, write_id: str) -> int:
+        try:
+            return self._run_call(request, lambda reply: decode_outcome(reply, write_id), self._write_timeout)
+        except WriteError:
+            raise
+        except ShiftKVError as error:
+            # A refusal proves no failure, because another attempt or a proxy's copy of this one may be saved.
+            raise WriteUnknownError(error.code, error.message, write_id) from None
+
+    def _run_call(
+        self, request: Request, decode_reply: Callable[[Reply], Result | None], timeout_seconds: float
+    ) -> Result:
+        call = Call(self._endpoints, lambda endpoint: Attempt(endpoint, self._cluster_id, self._tls_context), request)
+        return call.wait_for_result(decode_reply, timeout_seconds)
+
+    def _format_authorization(self) -> dict[str, str]:
+        if self._token is None:
+            raise ValueError("a write needs a client that was created with a token")
+        return {"Authorization": f"Bearer {self._token}"}
+
+
+def decode_item(reply: Reply) -> Item | None:
+    version = parse_integer(reply.etag.removeprefix("W/").strip('"'))
+    return Item(reply.body, version) if reply.status == 200 and version else None
+
+
+def decode_outcome(reply: Reply, write_id: str) -> int | None:
+    """Return the version if the write is saved, or None if `reply` has no final outcome. Raise any other outcome."""
+    fields = parse_json_object(reply.body)
+    outcome = fields.get("outcome")
+    if outcome and fields.get("write_id") != write_id:
+        message = "a proxy has removed Shiftkv-Write-Id, so the write cannot be resolved: read the key"
+        raise WriteUnknownError("unexpected-response", message, write_id)
+    if outcome == "saved":
+        return parse_integer(str(fields.get("version"))) or None
+    if outcome == "expired":
+        raise WriteUnknownError("write-id-expired", "the shard no longer has the result: read the key", write_id)
+    error = reply.error or ShiftKVError("write-cancelled", "the write ID was resolved as failed")
+    if outcome != "failed" or error.code == "write-id-reused":
+        return None
+    if fields.get("is_conflict") or error.code == "precondition-failed":
+        raise ConflictError("precondition-failed", "the condition of the write was false", write_id)
+    raise WriteFailedError(error.code, error.message, write_id)
+
+
+def format_condition(if_version: int | None, if_absent: bool) -> dict[str, str]:
+    if if_version is None:
+        return {"If-None-Match": "*"} if if_absent else {}
+    if if_absent:
+        raise ValueError("if_version and if_absent exclude each other")
+    if type(if_version) is not int or not 0 < if_version < 1 << 64:
+        raise ValueError(f"if_version is {if_version!r}, expected the integer version of an item")
+    return {"If-Match": f'"{if_version}"'}
+
+
+def format_key_target(key: str | bytes) -> str:
+    return "/v1/kv?" + urlencode({"key": encode_key(key)})
+
+
+def encode_key(key: str | bytes) -> bytes:
+    return encode_bytes("key", key, 1, MAX_KEY_SIZE)
+
+
+def encode_bytes(parameter_name: str, data: str | bytes, min_size: int, max_size: int) -> bytes:
+    if not isinstance(data, str | bytes):
+        raise TypeError(f"{parameter_name} has type {type(data).__name__}, expected str or bytes")
+    encoded = data.encode() if isinstance(data, str) else data
+    if not min_size <= len(encoded) <= max_size:
+        raise ValueError(f"{parameter_name} has {len(encoded)} bytes, expected {min_size} to {max_size}")
+    return encoded
