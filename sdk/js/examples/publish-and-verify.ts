@@ -1,7 +1,7 @@
 // Usage: node build/examples/publish-and-verify.js CLUSTER_FILE, with the cluster.json of "shiftkv dev".
 import { readFile } from "node:fs/promises";
 import { Client } from "@jorvik-press/shiftkv";
-import { publishManifest, readVerifiedManifest, registerNewsroom } from "./signed-manifest.js";
+import { addSigningKey, generateKeyPair, publishManifest, readVerifiedManifest } from "./signed-manifest.js";
 
 const clusterFile = process.argv[2];
 if (!clusterFile) {
@@ -15,7 +15,8 @@ const endpoints = cluster.nodes.map((node) => node.url);
 const newsroom = `example-${crypto.randomUUID()}`;
 
 const publisher = new Client({ endpoints, token: cluster.token });
-const privateKey = await registerNewsroom(publisher, newsroom);
+const { privateKey, publicKey } = await generateKeyPair();
+await addSigningKey(publisher, newsroom, publicKey);
 const manifest = { title: "Election results", url: "https://news.example/results" };
 console.log("published version", await publishManifest(publisher, privateKey, newsroom, "results", manifest));
 

@@ -1,5 +1,5 @@
-// Publishes and verifies Ed25519-signed article manifests. It runs in browsers and in Node.js.
-import type { Client, Item } from "@jorvik-press/shiftkv";
+// Publishes and verifies Ed25519-signed article manifests, as docs/recipes.md describes. It runs in browsers and in Node.js.
+import { type Client, type Item, WriteError } from "@jorvik-press/shiftkv";
 
 export interface Manifest {
   title: string;
@@ -13,19 +13,23 @@ interface SignedManifest {
 }
 
 const ALGORITHM = "Ed25519";
+const MAX_CONFLICT_COUNT = 20;
 
-export const formatKeyRecordKey = (newsroom: string) => `newsrooms/${newsroom}/key`;
+/** Readers trust the key record, so it is outside `newsrooms/NAME/`, the prefix of a publisher's token. */
+export const formatKeyRecordKey = (newsroom: string) => `keys/${newsroom}/signing`;
+export const formatIndexKey = (newsroom: string) => `newsrooms/${newsroom}/index`;
 export const formatManifestKey = (newsroom: string, article: string) => `newsrooms/${newsroom}/manifests/${article}`;
 
-/** Creates a key pair, stores its public half as a JSON Web Key, and returns the private half. */
-export async function registerNewsroom(client: Client, newsroom: string): Promise<CryptoKey> {
-  const keyPair = (await crypto.subtle.generateKey(ALGORITHM, false, ["sign", "verify"])) as CryptoKeyPair;
-  const { kty, crv, x } = await crypto.subtle.exportKey("jwk", keyPair.publicKey);
-  await client.put(formatKeyRecordKey(newsroom), JSON.stringify({ kty, crv, x }), { ifAbsent: true });
-  return keyPair.privateKey;
+export const generateKeyPair = () =>
+  crypto.subtle.generateKey(ALGORITHM, false, ["sign", "verify"]) as Promise<CryptoKeyPair>;
+
+/** Registers the first key, or rotates to a new one. Earlier keys stay in the record, so their manifests still verify. */
+export async function addSigningKey(client: Client, newsroom: string, publicKey: CryptoKey): Promise<void> {
+  const { kty, crv, x } = await crypto.subtle.exportKey("jwk", publicKey);
+  await addToList(client, formatKeyRecordKey(newsroom), "keys", { kty, crv, x });
 }
 
-/** Signs and stores `manifest`, and returns its version. */
+/** Signs and stores `manifest`, lists it in the index, and returns its version. Repeat it after any error. */
 export async function publishManifest(
   client: Client,
   privateKey: CryptoKey,
@@ -37,22 +41,49 @@ export async function publishManifest(
   const payload = JSON.stringify(manifest);
   const signature = new Uint8Array(await crypto.subtle.sign(ALGORITHM, privateKey, encodeSignedMessage(key, payload)));
   const signed: SignedManifest = { payload, signature: btoa(String.fromCharCode(...signature)) };
-  return (await client.put(key, JSON.stringify(signed))).version;
+  // The index changes only once the manifest is saved, so it never lists an absent one.
+  const { version } = await client.put(key, JSON.stringify(signed));
+  await addToList(client, formatIndexKey(newsroom), "articles", article);
+  return version;
 }
 
-/** Returns the manifest, or throws unless the newsroom's current key has signed it for this article. */
+/** Returns the manifest, or throws unless a key in the newsroom's record has signed it for this article. */
 export async function readVerifiedManifest(client: Client, newsroom: string, article: string): Promise<Manifest> {
   const key = formatManifestKey(newsroom, article);
   const recordKey = formatKeyRecordKey(newsroom);
-  const [recordItem, manifestItem] = await client.getMany([recordKey, key]);
-  const keyRecord = decodeJSON<JsonWebKey>(recordKey, recordItem);
-  const signed = decodeJSON<SignedManifest>(key, manifestItem);
-  const publicKey = await crypto.subtle.importKey("jwk", keyRecord, ALGORITHM, false, ["verify"]);
+  // A key is added before it signs, so a record that is read after the manifest has that manifest's key.
+  const signed = decodeJSON<SignedManifest>(key, await client.get(key));
+  const keyRecord = decodeJSON<{ keys: JsonWebKey[] }>(recordKey, await client.get(recordKey));
   const signature = Uint8Array.from(atob(signed.signature), (character) => character.charCodeAt(0));
-  if (!(await crypto.subtle.verify(ALGORITHM, publicKey, signature, encodeSignedMessage(key, signed.payload)))) {
-    throw new Error(`the signature of ${key} does not match the key record of ${newsroom}`);
+  for (const webKey of keyRecord.keys) {
+    const publicKey = await crypto.subtle.importKey("jwk", webKey, ALGORITHM, false, ["verify"]);
+    if (await crypto.subtle.verify(ALGORITHM, publicKey, signature, encodeSignedMessage(key, signed.payload))) {
+      return JSON.parse(signed.payload);
+    }
   }
-  return JSON.parse(signed.payload);
+  throw new Error(`the signature of ${key} does not match the key record of ${newsroom}`);
+}
+
+/** Appends `element` to a list in the JSON object at `key`, unless it is there, and keeps concurrent changes. */
+async function addToList(client: Client, key: string, fieldName: string, element: unknown): Promise<void> {
+  for (let conflictCount = 0; conflictCount < MAX_CONFLICT_COUNT; conflictCount++) {
+    const item = await client.get(key);
+    const document = item ? decodeJSON<Record<string, unknown[]>>(key, item) : { [fieldName]: [] };
+    const elements = document[fieldName]!;
+    if (elements.some((other) => JSON.stringify(other) === JSON.stringify(element))) {
+      return;
+    }
+    const value = JSON.stringify({ ...document, [fieldName]: [...elements, element] });
+    try {
+      await client.put(key, value, item ? { ifVersion: item.version } : { ifAbsent: true });
+      return;
+    } catch (error) {
+      if (!(error instanceof WriteError && error.code === "precondition-failed")) {
+        throw error;
+      }
+    }
+  }
+  throw new Error(`${key} changed during each of ${MAX_CONFLICT_COUNT} updates`);
 }
 
 /** The signature covers `key`, so that a valid manifest cannot be copied to another article. */

@@ -1,11 +1,13 @@
 // The checks that run unchanged in Node.js and in a browser, so this module imports nothing from Node.js.
 import { Client, createWriteId, MAX_VALUE_SIZE, WriteError, type ClientConfig } from "@jorvik-press/shiftkv";
 import {
+  addSigningKey,
+  formatIndexKey,
   formatKeyRecordKey,
   formatManifestKey,
+  generateKeyPair,
   publishManifest,
   readVerifiedManifest,
-  registerNewsroom,
 } from "../../examples/signed-manifest.js";
 
 function assertEqual(actual: unknown, expected: unknown): void {
@@ -25,6 +27,12 @@ export function describeRejection(promise: Promise<unknown>): Promise<string> {
     () => "no error",
     (error) => (error instanceof WriteError ? `${error.outcome} ${error.code}` : error.message),
   );
+}
+
+async function registerNewsroom(client: Client, newsroom: string): Promise<CryptoKey> {
+  const { privateKey, publicKey } = await generateKeyPair();
+  await addSigningKey(client, newsroom, publicKey);
+  return privateKey;
 }
 
 const encodeText = (text: string) => new TextEncoder().encode(text);
@@ -127,6 +135,18 @@ export const contractChecks: Record<string, (client: Client) => Promise<void>> =
         await describeRejection(readVerifiedManifest(client, "first", article)),
         `the signature of ${formatManifestKey("first", article)} does not match the key record of first`,
       );
+    }
+  },
+
+  async "the example verifies an older manifest after a rotation, and indexes concurrent ones"(client) {
+    const [newsroom, manifest] = [crypto.randomUUID(), { title: "Results", url: "https://news.example/a" }];
+    await publishManifest(client, await registerNewsroom(client, newsroom), newsroom, "a", manifest);
+    const newKey = await registerNewsroom(client, newsroom);
+    await Promise.all(["b", "c", "c"].map((article) => publishManifest(client, newKey, newsroom, article, manifest)));
+    const { articles } = JSON.parse(new TextDecoder().decode((await client.get(formatIndexKey(newsroom)))!.value));
+    assertEqual(articles.sort(), ["a", "b", "c"]);
+    for (const article of articles) {
+      assertEqual(await readVerifiedManifest(client, newsroom, article), manifest);
     }
   },
 };
