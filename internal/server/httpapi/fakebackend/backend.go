@@ -65,6 +65,8 @@ type Backend struct {
 	Imports         []api.ImportRequest
 	MetadataUpdates []wire.MetadataUpdate
 	ImportError     error
+	// RunError and ResolveError, unless nil, fail every call of UpdateImportRun and Resolve.
+	RunError, ResolveError error
 
 	mutex   sync.Mutex
 	tokens  map[wire.Digest]wire.Token
@@ -194,6 +196,10 @@ func (backend *Backend) WriteNow(request api.WriteRequest) (api.WriteResult, err
 
 // Resolve implements api.Operations.
 func (backend *Backend) Resolve(request api.ResolveRequest, done func(api.WriteResult, error)) {
+	if backend.ResolveError != nil {
+		done(api.WriteResult{}, backend.ResolveError)
+		return
+	}
 	key := resultKey{request.Key, request.ID}
 	if _, exists := backend.results[key]; !exists {
 		backend.results[key] = recordedResult{result: api.WriteResult{Outcome: api.OutcomeFailed}, err: api.ErrWriteCancelled}

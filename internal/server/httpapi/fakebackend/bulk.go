@@ -31,7 +31,7 @@ func (backend *Backend) UpdateImportRun(request api.ImportRunRequest, done func(
 	for _, shard := range request.Shards {
 		result.StartVersions[shard] = backend.version
 	}
-	done(result, nil)
+	done(result, backend.RunError)
 }
 
 // ListOpenImports implements api.Operations.

@@ -1,0 +1,1092 @@
+openapi: 3.0.3
+info:
+  title: shiftkv public API
+  version: "1"
+  license: {name: Apache-2.0}
+  description: |
+    Any node serves any key. A client that is generated from this file talks to one node, and hangs if that node is blocked:
+    add the five rules of clients.md. http-api.md explains the semantics.
+
+    Every path also answers a CORS preflight with 204, and an unsupported method with 405 and Allow. Any other path gets
+    404 unknown-path. A token without TLS or loopback gets 403.
+servers:
+  - {url: "http://127.0.0.1:7000", description: Node 0 of "shiftkv dev"}
+security: []
+
+paths:
+  /v1/kv:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+      - {name: key, in: query, required: true, schema: {type: string}, description: "1 to 1,024 bytes."}
+      - {$ref: "#/components/parameters/IfMatch"}
+      - {$ref: "#/components/parameters/IfNoneMatch"}
+    get:
+      operationId: getValue
+      summary: Read the latest value of a key
+      parameters:
+        - {$ref: "#/components/parameters/Attempt"}
+      responses:
+        "200": {$ref: "#/components/responses/Value"}
+        "304": {$ref: "#/components/responses/NotModified"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+    head:
+      operationId: getVersion
+      summary: Read the version and the size of a value
+      parameters:
+        - {$ref: "#/components/parameters/Attempt"}
+      responses:
+        "200": {$ref: "#/components/responses/Value"}
+        "304": {$ref: "#/components/responses/NotModified"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+    put:
+      operationId: putValue
+      summary: Store a value
+      description: Needs the write role.
+      security: [token: []]
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/WriteID"}
+        - {$ref: "#/components/parameters/Size"}
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary, maxLength: 1048576}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Cancelled"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "411": {$ref: "#/components/responses/LengthRequired"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/BodyTooLarge"}
+        "415": {$ref: "#/components/responses/UnsupportedEncoding"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "422": {$ref: "#/components/responses/WriteIDReused"}
+        "428": {$ref: "#/components/responses/WriteIDRequired"}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+    delete:
+      operationId: deleteKey
+      summary: Delete a key, which may be absent
+      description: Needs the write role.
+      security: [token: []]
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/WriteID"}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Cancelled"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/BodyTooLarge"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "422": {$ref: "#/components/responses/WriteIDReused"}
+        "428": {$ref: "#/components/responses/WriteIDRequired"}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/kv/{key}:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+      - {name: key, in: path, required: true, schema: {type: string}, description: "1 to 1,024 bytes. A client that normalizes paths must use /v1/kv."}
+      - {$ref: "#/components/parameters/IfMatch"}
+      - {$ref: "#/components/parameters/IfNoneMatch"}
+    get:
+      operationId: getValueByPath
+      summary: Read the latest value of a key
+      parameters:
+        - {$ref: "#/components/parameters/Attempt"}
+      responses:
+        "200": {$ref: "#/components/responses/Value"}
+        "304": {$ref: "#/components/responses/NotModified"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+    head:
+      operationId: getVersionByPath
+      summary: Read the version and the size of a value
+      parameters:
+        - {$ref: "#/components/parameters/Attempt"}
+      responses:
+        "200": {$ref: "#/components/responses/Value"}
+        "304": {$ref: "#/components/responses/NotModified"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+    put:
+      operationId: putValueByPath
+      summary: Store a value
+      description: Needs the write role.
+      security: [token: []]
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/WriteID"}
+        - {$ref: "#/components/parameters/Size"}
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary, maxLength: 1048576}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Cancelled"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "411": {$ref: "#/components/responses/LengthRequired"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/BodyTooLarge"}
+        "415": {$ref: "#/components/responses/UnsupportedEncoding"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "422": {$ref: "#/components/responses/WriteIDReused"}
+        "428": {$ref: "#/components/responses/WriteIDRequired"}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+    delete:
+      operationId: deleteKeyByPath
+      summary: Delete a key, which may be absent
+      description: Needs the write role.
+      security: [token: []]
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/WriteID"}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Cancelled"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/BodyTooLarge"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "422": {$ref: "#/components/responses/WriteIDReused"}
+        "428": {$ref: "#/components/responses/WriteIDRequired"}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/batch:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+    get:
+      operationId: getBatch
+      summary: Read several keys, each separately
+      parameters:
+        - {name: key, in: query, required: true, schema: {type: array, minItems: 1, maxItems: 32, items: {type: string}}, description: "The keys."}
+        - {name: if_none_match, in: query, schema: {$ref: "#/components/schemas/Version"}, description: "Applies to the key before it, and may follow each."}
+        - {$ref: "#/components/parameters/Attempt"}
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/resolve:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+    post:
+      operationId: resolveWrite
+      summary: Get the final outcome of a write, and cancel it if it is in progress
+      description: Needs the write role.
+      security: [token: []]
+      parameters:
+        - {$ref: "#/components/parameters/Size"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ResolveRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Resolution"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/BodyTooLarge"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/keys:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+    get:
+      operationId: listKeys
+      summary: List keys in byte order
+      description: Needs the write, backup or admin role.
+      security: [token: []]
+      parameters:
+        - {$ref: "#/components/parameters/Prefix"}
+        - {name: after, in: query, schema: {type: string}, description: "The next_after of the previous page."}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200": {$ref: "#/components/responses/Keys"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/endpoints:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+      - {name: format, in: query, schema: {type: string, enum: [compact]}, description: "Selects the endpoint list, which has an ETag."}
+      - {$ref: "#/components/parameters/IfNoneMatch"}
+    get:
+      operationId: getEndpoints
+      summary: Get the nodes' public URLs
+      responses:
+        "200": {$ref: "#/components/responses/Endpoints"}
+        "304": {$ref: "#/components/responses/EndpointsNotModified"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+    head:
+      operationId: checkEndpoints
+      summary: Get the headers of the endpoint list
+      responses:
+        "200": {$ref: "#/components/responses/Endpoints"}
+        "304": {$ref: "#/components/responses/EndpointsNotModified"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /livez:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+      - {name: upload, in: query, schema: {type: string}, description: "The request ID of a pending PUT of 16 KiB or more."}
+    get:
+      operationId: getLiveness
+      summary: Check that the node runs
+      responses:
+        "200": {$ref: "#/components/responses/Live"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+    head:
+      operationId: headLiveness
+      summary: Check that the node runs
+      responses:
+        "200": {$ref: "#/components/responses/Live"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /readyz:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+    get:
+      operationId: getReadiness
+      summary: Check that the node can serve
+      responses:
+        "200": {$ref: "#/components/responses/Ready"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/NotReady"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+    head:
+      operationId: headReadiness
+      summary: Check that the node can serve
+      responses:
+        "200": {$ref: "#/components/responses/Ready"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/NotReady"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/shards:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+    get:
+      operationId: getShards
+      summary: Get the shard count
+      description: Needs the write, backup or admin role.
+      security: [token: []]
+      responses:
+        "200": {$ref: "#/components/responses/Shards"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/shards/scan:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+    get:
+      operationId: scanShard
+      summary: Read one page of a shard
+      description: Needs the write, backup or admin role.
+      security: [token: []]
+      parameters:
+        - {$ref: "#/components/parameters/Shard"}
+        - {$ref: "#/components/parameters/Prefix"}
+        - {$ref: "#/components/parameters/Start"}
+        - {$ref: "#/components/parameters/Limit"}
+        - {name: values, in: query, schema: {type: boolean}, description: "Includes the values."}
+        - {name: restore, in: query, schema: {type: boolean}, description: "Permits a closed shard."}
+      responses:
+        "200": {$ref: "#/components/responses/Scan"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/shards/version:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+    get:
+      operationId: getShardVersion
+      summary: Get a max_version for an import
+      description: Needs the write, backup or admin role.
+      security: [token: []]
+      parameters:
+        - {$ref: "#/components/parameters/Shard"}
+      responses:
+        "200": {$ref: "#/components/responses/ShardVersion"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Cancelled"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/shards/run:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+      - {name: run, in: query, required: true, schema: {$ref: "#/components/schemas/UUID"}, description: "The ID of the run."}
+      - {$ref: "#/components/parameters/Shards"}
+      - {$ref: "#/components/parameters/Fence"}
+      - {$ref: "#/components/parameters/MaxVersion"}
+    get:
+      operationId: startRun
+      summary: Start an import run, or resume it with a fence above 0
+      description: Needs the write role.
+      security: [token: []]
+      parameters:
+        - {name: transient, in: query, schema: {type: boolean}, description: "The run expires after one idle hour."}
+      responses:
+        "200": {$ref: "#/components/responses/Run"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Cancelled"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+    post:
+      operationId: updateRun
+      summary: Change an import run
+      description: Needs the write role.
+      security: [token: []]
+      parameters:
+        - {name: action, in: query, required: true, schema: {type: string, enum: [suspend, resume, renew, complete, abort]}, description: "The change."}
+      responses:
+        "200": {$ref: "#/components/responses/Run"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Cancelled"}
+        "413": {$ref: "#/components/responses/BodyTooLarge"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/shards/runs:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+    get:
+      operationId: listRuns
+      summary: List the open import runs
+      description: Needs the write or admin role.
+      security: [token: []]
+      parameters:
+        - {$ref: "#/components/parameters/Shards"}
+      responses:
+        "200": {$ref: "#/components/responses/OpenRuns"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/import:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+    post:
+      operationId: importEntries
+      summary: Store many entries
+      description: Needs the write role.
+      security: [token: []]
+      parameters:
+        - {name: run, in: query, schema: {$ref: "#/components/schemas/UUID"}, description: "The ID of a started run."}
+        - {name: id, in: query, schema: {$ref: "#/components/schemas/UUID"}, description: "New for each attempt. Required without run or restore."}
+        - {name: cancel, in: query, schema: {type: string}, description: "Up to 128 IDs of earlier attempts, separated by commas."}
+        - {name: if_absent, in: query, schema: {type: boolean}, description: "Skips the keys that exist."}
+        - {name: key, in: query, schema: {type: string}, description: "Makes the body the value of this key."}
+        - {name: restore, in: query, schema: {type: integer}, description: "The generation of a restore, to write to a closed shard."}
+        - {name: delete, in: query, schema: {type: boolean}, description: "With restore, deletes the keys."}
+        - {$ref: "#/components/parameters/Fence"}
+        - {$ref: "#/components/parameters/MaxVersion"}
+        - {$ref: "#/components/parameters/Size"}
+      requestBody:
+        required: true
+        content: {application/vnd.shiftkv.entries: {schema: {type: string, format: binary}}}
+      responses:
+        "200": {$ref: "#/components/responses/Imported"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Cancelled"}
+        "411": {$ref: "#/components/responses/LengthRequired"}
+        "413": {$ref: "#/components/responses/BodyTooLarge"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/shards/salvage:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+      - {$ref: "#/components/parameters/Shard"}
+      - {$ref: "#/components/parameters/Start"}
+    get:
+      operationId: checkPage
+      summary: Check one index page for loss
+      description: Needs the admin role, with no prefix.
+      security: [token: []]
+      responses:
+        "200": {$ref: "#/components/responses/Salvage"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+    post:
+      operationId: salvagePage
+      summary: Drop one index page if it is lost
+      description: Needs the admin and write roles, with no prefix.
+      security: [token: []]
+      parameters:
+        - {$ref: "#/components/parameters/Generation"}
+        - {$ref: "#/components/parameters/Time"}
+      responses:
+        "200": {$ref: "#/components/responses/Salvage"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/BodyTooLarge"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/shards/generation:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+      - {$ref: "#/components/parameters/Shard"}
+    get:
+      operationId: getGeneration
+      summary: Get a shard's generation
+      description: Needs the backup or admin role.
+      security: [token: []]
+      responses:
+        "200": {$ref: "#/components/responses/Generation"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+    post:
+      operationId: raiseGeneration
+      summary: Raise a shard's generation
+      description: Needs the admin and write roles, with no prefix.
+      security: [token: []]
+      parameters:
+        - {$ref: "#/components/parameters/Generation"}
+        - {$ref: "#/components/parameters/Time"}
+        - {name: restore, in: query, schema: {type: string, enum: [start, finish]}, description: "Closes or opens the shard."}
+      responses:
+        "200": {$ref: "#/components/responses/Generation"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/BodyTooLarge"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/restore:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+    get:
+      operationId: getRestore
+      summary: Get the last restore of all shards
+      description: Needs the admin role.
+      security: [token: []]
+      responses:
+        "200": {$ref: "#/components/responses/Restore"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+    post:
+      operationId: updateRestore
+      summary: Start or advance a restore of all shards
+      description: Needs the admin and write roles, with no prefix.
+      security: [token: []]
+      parameters:
+        - {$ref: "#/components/parameters/Generation"}
+        - {$ref: "#/components/parameters/Time"}
+        - {name: id, in: query, required: true, schema: {type: string}, description: "Identifies the run."}
+        - {name: job, in: query, schema: {type: string}, description: "Identifies what the run restores."}
+        - {name: phase, in: query, required: true, schema: {type: integer, minimum: 1, maximum: 4}, description: "Closing, importing, opening or ended."}
+        - {name: previous, in: query, schema: {type: string}, description: "GENERATION.PHASE of the last run."}
+        - {name: delete_extra_keys, in: query, schema: {type: boolean}, description: "The run deletes the keys that the backup lacks."}
+      responses:
+        "200": {$ref: "#/components/responses/Restore"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/BodyTooLarge"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    ClusterID: {name: Shiftkv-Cluster-Id, in: header, schema: {$ref: "#/components/schemas/ClusterID"}, description: "A node of another cluster answers 421."}
+    RequestID: {name: Shiftkv-Request-Id, in: header, schema: {type: string}, description: "Random for each attempt. The response repeats it."}
+    Attempt: {name: Shiftkv-Attempt, in: header, schema: {type: string, enum: [hedge, retry]}, description: "Marks a repeated read."}
+    Size: {name: Shiftkv-Size, in: header, schema: {type: integer}, description: "The body's length, which exposes a truncation."}
+    IfMatch: {name: If-Match, in: header, schema: {type: string}, description: "* or up to 16 entity tags."}
+    IfNoneMatch: {name: If-None-Match, in: header, schema: {type: string}, description: "* or up to 16 entity tags."}
+    IdempotencyKey: {name: Idempotency-Key, in: header, schema: {$ref: "#/components/schemas/UUID"}, description: "The write ID, which all attempts of a write share."}
+    WriteID: {name: Shiftkv-Write-Id, in: header, schema: {$ref: "#/components/schemas/UUID"}, description: "Overrides Idempotency-Key."}
+    Prefix: {name: prefix, in: query, schema: {type: string}, description: "Is intersected with the token's prefix."}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1}, description: "A page has at most 1,000 keys."}
+    Start: {name: start, in: query, schema: {type: string}, description: "From the previous page."}
+    Shard: {name: shard, in: query, required: true, schema: {type: integer, minimum: 1}, description: "Up to shard_count."}
+    Shards: {name: shards, in: query, required: true, schema: {type: string}, description: "Up to 256 shards, separated by commas."}
+    Fence: {name: fence, in: query, schema: {type: integer, minimum: 0}, description: "Orders the resumptions of a run."}
+    MaxVersion: {name: max_version, in: query, schema: {$ref: "#/components/schemas/Version"}, description: "Skips the keys that changed after this version."}
+    Generation: {name: generation, in: query, required: true, schema: {type: integer, minimum: 1}, description: "That of the restore."}
+    Time: {name: time, in: query, required: true, schema: {type: integer, format: int64}, description: "The client's time in Unix milliseconds."}
+
+  headers:
+    ClusterID: {schema: {$ref: "#/components/schemas/ClusterID"}, description: Absent only if the node refused the request unread.}
+    RequestID: {schema: {type: string}, description: That of the request.}
+    Size: {schema: {type: integer}, description: The length of the decoded body. A streamed batch has none.}
+    CacheControl: {required: true, schema: {type: string, enum: ["private, no-cache"]}}
+    ETag: {required: true, schema: {type: string, pattern: '^"[0-9]+"$'}, description: The version in double quotes.}
+    ListETag: {schema: {type: string, pattern: '^W/"[0-9]+"$'}, description: The digest of the endpoint list.}
+    Problem: {required: true, schema: {$ref: "#/components/schemas/ProblemType"}}
+    RetryAfter: {schema: {type: integer}, description: Seconds before a repeat at this node.}
+    NodeID: {schema: {type: integer}}
+    Vary: {schema: {type: string, enum: [Accept-Encoding]}}
+
+  responses:
+    Value:
+      description: The latest value.
+      headers: &versionHeaders
+        Cache-Control: {$ref: "#/components/headers/CacheControl"}
+        Shiftkv-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+        Shiftkv-Request-Id: {$ref: "#/components/headers/RequestID"}
+        Shiftkv-Size: {$ref: "#/components/headers/Size"}
+        ETag: {$ref: "#/components/headers/ETag"}
+      content: {application/octet-stream: {schema: {type: string, format: binary}}}
+    NotModified:
+      description: The latest version matches If-None-Match.
+      headers:
+        Cache-Control: {$ref: "#/components/headers/CacheControl"}
+        Shiftkv-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+        Shiftkv-Request-Id: {$ref: "#/components/headers/RequestID"}
+        ETag: {$ref: "#/components/headers/ETag"}
+    Saved:
+      description: The write is durable.
+      headers: *versionHeaders
+      content: {application/json: {schema: {$ref: "#/components/schemas/WriteResult"}}}
+    Batch:
+      description: A result for each key. Repeat those with status 503.
+      headers: &bodyHeaders
+        Cache-Control: {$ref: "#/components/headers/CacheControl"}
+        Shiftkv-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+        Shiftkv-Request-Id: {$ref: "#/components/headers/RequestID"}
+        Shiftkv-Size: {$ref: "#/components/headers/Size"}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
+    Resolution:
+      description: The final outcome.
+      headers: *bodyHeaders
+      content: {application/json: {schema: {$ref: "#/components/schemas/WriteResult"}}}
+    Keys:
+      description: One page, which may be short or empty before the end.
+      headers: *bodyHeaders
+      content: {application/json: {schema: {$ref: "#/components/schemas/Keys"}}}
+    Shards:
+      description: A key's shard is XXH64(key) mod shard_count + 1.
+      headers: *bodyHeaders
+      content: {application/json: {schema: {$ref: "#/components/schemas/Shards"}}}
+    ShardVersion:
+      description: A version that is valid as max_version for 72 hours.
+      headers: *bodyHeaders
+      content: {application/json: {schema: {$ref: "#/components/schemas/ShardVersion"}}}
+    Run:
+      description: The state of the run.
+      headers: *bodyHeaders
+      content: {application/json: {schema: {$ref: "#/components/schemas/Run"}}}
+    OpenRuns:
+      description: The runs that the token may see.
+      headers: *bodyHeaders
+      content: {application/json: {schema: {$ref: "#/components/schemas/OpenRuns"}}}
+    Imported:
+      description: Resend the entries after processed_count.
+      headers: *bodyHeaders
+      content: {application/json: {schema: {$ref: "#/components/schemas/Imported"}}}
+    Salvage:
+      description: The result for one page.
+      headers: *bodyHeaders
+      content: {application/json: {schema: {$ref: "#/components/schemas/SalvagePage"}}}
+    Generation:
+      description: The shard's generation.
+      headers: *bodyHeaders
+      content: {application/json: {schema: {$ref: "#/components/schemas/Generation"}}}
+    Restore:
+      description: The last restore.
+      headers: *bodyHeaders
+      content: {application/json: {schema: {$ref: "#/components/schemas/Restore"}}}
+    Scan:
+      description: A field with the next start, and then entries.
+      headers: *bodyHeaders
+      content: {application/vnd.shiftkv.scan: {schema: {type: string, format: binary}}}
+    Endpoints:
+      description: Every URL in random order, or the endpoint list.
+      headers:
+        Cache-Control: {$ref: "#/components/headers/CacheControl"}
+        Shiftkv-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+        Shiftkv-Request-Id: {$ref: "#/components/headers/RequestID"}
+        Shiftkv-Size: {$ref: "#/components/headers/Size"}
+        ETag: {$ref: "#/components/headers/ListETag"}
+        Vary: {$ref: "#/components/headers/Vary"}
+      content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Endpoints"}, {$ref: "#/components/schemas/EndpointList"}]}}}
+    EndpointsNotModified:
+      description: The endpoint list matches If-None-Match.
+      headers:
+        Cache-Control: {$ref: "#/components/headers/CacheControl"}
+        Shiftkv-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+        Shiftkv-Request-Id: {$ref: "#/components/headers/RequestID"}
+        ETag: {$ref: "#/components/headers/ListETag"}
+        Vary: {$ref: "#/components/headers/Vary"}
+    Live:
+      description: The node runs.
+      headers:
+        Cache-Control: {$ref: "#/components/headers/CacheControl"}
+        Shiftkv-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+        Shiftkv-Request-Id: {$ref: "#/components/headers/RequestID"}
+        Shiftkv-Size: {$ref: "#/components/headers/Size"}
+        Shiftkv-Received-Size: {schema: {type: integer}, description: The received bytes of the upload.}
+      content: {text/plain: {schema: {type: string}}}
+    Ready:
+      description: The node can serve.
+      headers:
+        Cache-Control: {$ref: "#/components/headers/CacheControl"}
+        Shiftkv-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+        Shiftkv-Request-Id: {$ref: "#/components/headers/RequestID"}
+        Shiftkv-Size: {$ref: "#/components/headers/Size"}
+        Shiftkv-Node-Id: {$ref: "#/components/headers/NodeID"}
+      content: {text/plain: {schema: {type: string}}}
+    BadRequest:
+      description: The request is invalid. Only size-mismatch is worth a repeat.
+      headers: &problemHeaders
+        Cache-Control: {$ref: "#/components/headers/CacheControl"}
+        Shiftkv-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+        Shiftkv-Request-Id: {$ref: "#/components/headers/RequestID"}
+        Shiftkv-Size: {$ref: "#/components/headers/Size"}
+        Shiftkv-Problem: {$ref: "#/components/headers/Problem"}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Unauthenticated:
+      description: The token is missing, unknown, revoked or expired.
+      headers:
+        Cache-Control: {$ref: "#/components/headers/CacheControl"}
+        Shiftkv-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+        Shiftkv-Request-Id: {$ref: "#/components/headers/RequestID"}
+        Shiftkv-Size: {$ref: "#/components/headers/Size"}
+        Shiftkv-Problem: {$ref: "#/components/headers/Problem"}
+        WWW-Authenticate: {required: true, schema: {type: string}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Forbidden:
+      description: The token's roles or prefix do not allow the request, or it was sent in plain text.
+      headers: *problemHeaders
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    NotFound:
+      description: Only the type not-found proves the key absent.
+      headers: *problemHeaders
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Cancelled:
+      description: The write ID was resolved as failed, or the import cannot continue.
+      headers: *problemHeaders
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Expired:
+      description: The write ID is too old. Read the key.
+      headers: *problemHeaders
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    LengthRequired:
+      description: The body has neither Content-Length nor Shiftkv-Size.
+      headers: *problemHeaders
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    PreconditionFailed:
+      description: The condition is false.
+      headers: *problemHeaders
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    BodyTooLarge:
+      description: The body is too large.
+      headers: *problemHeaders
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    UnsupportedEncoding:
+      description: The request has a Content-Encoding.
+      headers: *problemHeaders
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    WrongCluster:
+      description: The node belongs to another cluster. Try another node.
+      headers: *problemHeaders
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    WriteIDReused:
+      description: The write ID was used for a different request.
+      headers: *problemHeaders
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    WriteIDRequired:
+      description: The request repeats a recent one, and has no write ID.
+      headers: *problemHeaders
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    RateLimited:
+      description: The token is at its rate limit, or has too many open imports.
+      headers:
+        Cache-Control: {$ref: "#/components/headers/CacheControl"}
+        Shiftkv-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+        Shiftkv-Request-Id: {$ref: "#/components/headers/RequestID"}
+        Shiftkv-Size: {$ref: "#/components/headers/Size"}
+        Shiftkv-Problem: {$ref: "#/components/headers/Problem"}
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    HeaderTooLarge:
+      description: The request line and the headers exceed 8 KiB.
+      headers:
+        Cache-Control: {$ref: "#/components/headers/CacheControl"}
+        Shiftkv-Size: {$ref: "#/components/headers/Size"}
+        Shiftkv-Problem: {$ref: "#/components/headers/Problem"}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Unavailable:
+      description: Try another node.
+      headers:
+        Cache-Control: {$ref: "#/components/headers/CacheControl"}
+        Shiftkv-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+        Shiftkv-Request-Id: {$ref: "#/components/headers/RequestID"}
+        Shiftkv-Size: {$ref: "#/components/headers/Size"}
+        Shiftkv-Problem: {$ref: "#/components/headers/Problem"}
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+        Shiftkv-Overload: {schema: {type: string, enum: [cluster]}, description: Retry-After applies to every node.}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    NotReady:
+      description: The node is starting, stopping or disconnected.
+      headers:
+        Cache-Control: {$ref: "#/components/headers/CacheControl"}
+        Shiftkv-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+        Shiftkv-Request-Id: {$ref: "#/components/headers/RequestID"}
+        Shiftkv-Size: {$ref: "#/components/headers/Size"}
+        Shiftkv-Problem: {$ref: "#/components/headers/Problem"}
+        Shiftkv-Node-Id: {$ref: "#/components/headers/NodeID"}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    OutcomeUnknown:
+      description: The write may take effect. Repeat it with the same ID.
+      headers: *problemHeaders
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    OtherProblem:
+      description: 408 for a request that arrives too slowly, 400 for invalid HTTP, or 500.
+      headers: *problemHeaders
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  schemas:
+    Version: {type: string, pattern: "^[0-9]+$", description: A decimal integer that may exceed 2^53.}
+    ClusterID: {type: string, pattern: "^[0-9a-f]{32}$"}
+    UUID: {type: string, format: uuid, description: A UUID of version 7.}
+    ProblemType:
+      type: string
+      enum:
+        - urn:shiftkv:problem:malformed-request
+        - urn:shiftkv:problem:size-mismatch
+        - urn:shiftkv:problem:invalid-key
+        - urn:shiftkv:problem:invalid-precondition
+        - urn:shiftkv:problem:invalid-write-id
+        - urn:shiftkv:problem:unauthenticated
+        - urn:shiftkv:problem:forbidden
+        - urn:shiftkv:problem:plaintext-token
+        - urn:shiftkv:problem:not-found
+        - urn:shiftkv:problem:unknown-path
+        - urn:shiftkv:problem:method-not-allowed
+        - urn:shiftkv:problem:request-timeout
+        - urn:shiftkv:problem:write-cancelled
+        - urn:shiftkv:problem:write-id-expired
+        - urn:shiftkv:problem:length-required
+        - urn:shiftkv:problem:precondition-failed
+        - urn:shiftkv:problem:body-too-large
+        - urn:shiftkv:problem:unsupported-encoding
+        - urn:shiftkv:problem:wrong-cluster
+        - urn:shiftkv:problem:write-id-reused
+        - urn:shiftkv:problem:write-id-required
+        - urn:shiftkv:problem:rate-limited
+        - urn:shiftkv:problem:too-many-imports
+        - urn:shiftkv:problem:header-too-large
+        - urn:shiftkv:problem:internal
+        - urn:shiftkv:problem:overloaded
+        - urn:shiftkv:problem:hedge-declined
+        - urn:shiftkv:problem:shard-full
+        - urn:shiftkv:problem:disk-full
+        - urn:shiftkv:problem:unavailable
+        - urn:shiftkv:problem:format-mismatch
+        - urn:shiftkv:problem:not-ready
+        - urn:shiftkv:problem:outcome-unknown
+    Problem:
+      type: object
+      required: [type, title, status]
+      properties:
+        type: {$ref: "#/components/schemas/ProblemType"}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        shard: {type: integer}
+        write_id: {type: string}
+        outcome: {type: string, enum: [failed, unknown, not_attempted, expired]}
+    WriteResult:
+      type: object
+      required: [outcome]
+      properties:
+        outcome: {type: string, enum: [saved, failed, expired]}
+        version: {$ref: "#/components/schemas/Version"}
+        write_id: {$ref: "#/components/schemas/UUID"}
+        is_conflict: {type: boolean}
+    ResolveRequest:
+      type: object
+      required: [write_id]
+      properties:
+        key: {type: string}
+        key_base64: {type: string, format: byte}
+        write_id: {$ref: "#/components/schemas/UUID"}
+    Key:
+      type: object
+      properties:
+        key: {type: string}
+        key_base64: {type: string, format: byte}
+    Batch:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
+    BatchResult:
+      type: object
+      required: [status]
+      properties:
+        key: {type: string}
+        key_base64: {type: string, format: byte}
+        status: {type: integer}
+        version: {$ref: "#/components/schemas/Version"}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+        problem: {$ref: "#/components/schemas/ProblemType"}
+    Keys:
+      type: object
+      required: [keys]
+      properties:
+        keys: {type: array, items: {$ref: "#/components/schemas/ListedKey"}}
+        next_after: {$ref: "#/components/schemas/Key"}
+    ListedKey:
+      type: object
+      required: [version, size]
+      properties:
+        key: {type: string}
+        key_base64: {type: string, format: byte}
+        version: {$ref: "#/components/schemas/Version"}
+        size: {type: integer}
+    Endpoints:
+      type: object
+      required: [endpoints]
+      properties:
+        endpoints: {type: array, items: {type: string}}
+    EndpointList:
+      type: object
+      required: [format, cluster_id, version, digest, urls]
+      properties:
+        format: {type: integer, enum: [1]}
+        cluster_id: {$ref: "#/components/schemas/ClusterID"}
+        version: {$ref: "#/components/schemas/Version"}
+        digest: {type: string}
+        urls: {type: array, items: {type: string}}
+        zones: {type: array, items: {type: array, items: {type: string}}}
+    Shards:
+      type: object
+      required: [cluster_id, shard_count]
+      properties:
+        cluster_id: {$ref: "#/components/schemas/ClusterID"}
+        shard_count: {type: integer}
+        token_prefix_base64: {type: string, format: byte}
+    ShardVersion:
+      type: object
+      required: [version]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+    Run:
+      type: object
+      required: [start_versions, stored_count, created_count, overwritten_count]
+      properties:
+        start_versions: {type: object, additionalProperties: {$ref: "#/components/schemas/Version"}}
+        stored_count: {type: integer}
+        created_count: {type: integer}
+        overwritten_count: {type: integer}
+    OpenRuns:
+      type: object
+      required: [runs]
+      properties:
+        runs: {type: array, items: {$ref: "#/components/schemas/OpenRun"}}
+    OpenRun:
+      type: object
+      required: [id, started_at, is_own, shard_count, stored_count, created_count, overwritten_count]
+      properties:
+        id: {$ref: "#/components/schemas/UUID"}
+        started_at: {type: string, format: date-time}
+        is_own: {type: boolean}
+        shard_count: {type: integer}
+        stored_count: {type: integer}
+        created_count: {type: integer}
+        overwritten_count: {type: integer}
+        refusal: {type: string}
+    Imported:
+      type: object
+      required: [processed_count, skipped_count, stored_count, created_count, overwritten_count]
+      properties:
+        processed_count: {type: integer}
+        skipped_count: {type: integer}
+        stored_count: {type: integer}
+        created_count: {type: integer}
+        overwritten_count: {type: integer}
+    SalvagePage:
+      type: object
+      required: [next_start_base64, is_complete, salvage]
+      properties:
+        next_start_base64: {type: string, format: byte}
+        is_complete: {type: boolean}
+        salvage: {$ref: "#/components/schemas/Salvage"}
+    Salvage:
+      type: object
+      required: [keeps_records, undecided_count]
+      properties:
+        keeps_records: {type: boolean}
+        undecided_count: {type: integer, format: int64}
+        lost_ranges: {type: array, items: {$ref: "#/components/schemas/KeyRange"}}
+        undecided_ranges: {type: array, items: {$ref: "#/components/schemas/KeyRange"}}
+    KeyRange:
+      type: object
+      required: [start_base64, end_base64]
+      properties:
+        start_base64: {type: string, format: byte}
+        end_base64: {type: string, format: byte}
+    Generation:
+      type: object
+      required: [generation]
+      properties:
+        generation: {type: integer}
+        is_restoring: {type: boolean}
+        is_reset: {type: boolean}
+        newest_write_time: {type: integer, format: int64}
+        write_id_floor: {type: integer, format: int64}
+    Restore:
+      type: object
+      required: [run, max_generation, time, is_disk_full]
+      properties:
+        run: {$ref: "#/components/schemas/RestoreRun"}
+        max_generation: {type: integer}
+        time: {type: integer, format: int64}
+        is_disk_full: {type: boolean}
+        are_holders_unavailable: {type: boolean}
+    RestoreRun:
+      type: object
+      required: [generation, id, job, phase]
+      properties:
+        generation: {type: integer}
+        id: {type: string}
+        job: {type: string}
+        phase: {type: integer}
