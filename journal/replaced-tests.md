@@ -325,3 +325,15 @@ A verdict that names no run comes from reading. An asterisk marks a change that 
 | `updateCatalog` avoids an attacked node, and the set-ups of the urgent relocation, the read window, the predecessor's state, the source's digest, the logs of earlier formats and `ok-to-stop` | Each establishes its test's premise, and no assertion changed. |
 | Golden files, odds of zones, blocked streams on a distant link, `network-phones`, syncs of one batch, `FuzzServeConnection` | They compare the same values, or more. |
 | The harness's gates | No limit changed. Only clients inside an isolated zone, which is a new fault, are counted separately. |
+| The contract checks of the JavaScript example | They register a key through the example's new functions, and gain one check. |
+
+## Reproduction scripts
+
+Each of 100 scripts, or its adapted copy, ran once at 9634a06 on a busy machine. None showed a new bug. `scrapes_sustain_outage` was not run.
+
+| Script | Result |
+|---|---|
+| `frozen_clocks_keep_lease_after_reset`, `kb14_kb16_minority_or_restart_stops_shards`, and KB29, KB43 and KB47 of `known_access_bugs`, which ran separately | Known issues, as at c3d337a |
+| `kb6_late_reference_lists_missing_copy` | Exit code 2: it waits for a value in Pebble's log, which a commit no longer syncs. A copy that also searches the doublewrite files exits with 0 in 4 of 4 runs, and shows the bug at 17a5f10 in 4 of 6. The reviewer wrote that copy, and nobody else has checked it. |
+| `nginx_gzip_weak_etag` | Exit code 2 without `JS_CLIENT`, and 0 with it |
+| Adapted `outdated_roster_renews_lease_after_reset` | Changed contract: it only adds the waiver of the node that is cut off. |
