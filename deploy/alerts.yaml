@@ -11,7 +11,8 @@ groups:
           runbook: docs/runbook.md#power-loss
 
       - alert: ShiftkvManyNodesDown
-        expr: avg by (job) (up{job="shiftkv"}) <= 0.95
+        # avg() has rounding errors, and can miss exactly 5%.
+        expr: 20 * sum by (job) (1 - up{job="shiftkv"}) >= count by (job) (up{job="shiftkv"})
         for: 2m
         labels: {severity: critical}
         annotations:
