@@ -94,3 +94,36 @@ At `d4d9d716`, seed 503, on 25 machines with 5 generators, it **failed, and was 
   The other shards' misses are probably its own, but the report did not count misses by generator. Each generator now logs them.
 - No read missed in the last 35 s of the flood, at a median of 60 to 100 ms. No answer was wrong in 3.6 million operations.
 - While the shard was down, every generator opened four times as many connections as before.
+
+### The full size, at `9634a063`: failed, and invalid
+
+`full-scale.yaml` unchanged, seed 504, on 256 six-core machines: 198 for nodes, the 38 best for the load, and the 20 worst for the flood. It ran to its end, and used 660 core-hours.
+The hosts took 10.1% of the median machine (14 to 18% before the attack), and every generator lagged by over 50 ms, so no timing gate could pass.
+It counts as failed all the same, because **the cluster collapsed and did not recover: 39.6 million of 103.9 million reads missed.**
+
+| | Result |
+|---|---|
+| Safety | No violation in 115.8 million operations, among them 310,060 writes with an unknown outcome. The final read reached only 33,912 keys. |
+| Before the attack | Median 85 ms. Only one or two generators missed reads, on hosts that took over half of their time. |
+| The block's onset | For 40 s every generator missed reads, the healthy ones 5 to 10%. Then one of those missed 2 in 70 s, at a median of 110 ms, although the block went on. |
+| From the kill of one machine on | The same storm, which did not end: 13 to 33% of the reads missed. |
+| With the flood, which had its full rate | 55 to 85% missed, and still did 19 s after its end. |
+| A3; A4; A5; A6; A8; memory | 13.7; 87.8%; 1.46; 245 KB/s; 1.84; 246 of 256 MiB |
+| A read before and during the attack | 4.7 and 6.9 peer read requests, 39 and 53 packets, 2,718 and 3,232 µs |
+| Refills | 30 in about 4,900 restarts with intact disks, against 396 in 760 at `c3d337a`. They are not traced. |
+| Start | 87 machines had a node that was not ready after 30 s, and the others needed 28 to 30. No one shard was late: after 20 s, 57 of 129 had not rotated yet, on machines that were 92% busy. |
+
+**The bottleneck was the machines' network, in front of the nodes.** Each machine's tunnel has one thread, which was 58% busy before the attack, and 75 to 90% in the storm.
+Slow reads waited for barriers, silent members and transit, and hardly ever in a node's own queue. The storm feeds itself:
+
+| Median machine, a second | Before the attack | Blocked, no storm | Storm |
+|---|---|---|---|
+| Connections that a generator opens | 330 | 500 | 2,000 |
+| TCP segments that it receives, the tunnel's included | 39,000 | 41,000 | 70,000 |
+| Datagrams that a machine's nodes receive | 14,000 | 15,000 | 22,000 |
+
+At a healthy generator, warm readers missed six times as often as cold ones, evenly over all keys, and all by timeout.
+
+**Wrong guess: that a quarter predicts the whole.** At the same density a read needed 27 packets at 1,024 nodes, and 39 at 4,096, so the tunnels had half the headroom.
+`c3d337a` had no such storm in its 146 s of attack, on worse hosts. So the next question is whether the changes since `6a75525` cause it: wider hedges, hedges that are declined later, and
+connection races. 512 nodes on 17 machines, whose tunnels are as busy, can compare those versions.
