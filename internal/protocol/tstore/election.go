@@ -70,6 +70,8 @@ type election struct {
 	campaignedAt time.Duration
 	// isResuming is set on the next leader of expectElection, until it campaigns or another member leads.
 	isResuming bool
+	// hasWithdrawn is set by recordRival, until the next campaign. The replies to the pre-vote are then ignored.
+	hasWithdrawn bool
 }
 
 // open lets the first member campaign at once, so that coordinators can guess the leader.
@@ -189,10 +191,10 @@ func (e *election) holdCampaign() {
 	e.holdUntil = e.endpoint.Clock.Now() + timeout/4 + e.endpoint.DrawDuration(timeout*time.Duration(1+len(e.nodes)/8))
 }
 
-// extendCandidacy must be called when the vote requests leave. On slow disks, the candidate's own sync has used up the
-// delay of holdCampaign, and another campaign would discard the votes that are still being synced.
+// extendCandidacy must be called when the vote requests leave. The pre-vote across sites, or the candidate's own sync on a slow
+// disk, has used up the delay of holdCampaign, and another campaign would discard the votes that are still on their way.
 func (e *election) extendCandidacy() {
-	e.holdUntil = max(e.holdUntil, e.endpoint.Clock.Now()+2*e.log.syncLatency.GetTimeout())
+	e.holdUntil = max(e.holdUntil, e.endpoint.Clock.Now()+2*(e.log.syncLatency.GetTimeout()+e.endpoint.RoundTrip.GetTypicalDistance()))
 }
 
 // startCampaign needs a state to lead with, and a log at the floor: a member supports no older log, its own included.
@@ -208,7 +210,7 @@ func (e *election) startCampaign() {
 		}
 	}
 	e.holdCampaign()
-	e.isResuming = false
+	e.isResuming, e.hasWithdrawn = false, false
 	if !e.machine.hasState() {
 		e.installer.startInstall(e.endpoint.Self)
 		if e.installer.isInstalling() && e.selfIndex == 0 {
@@ -232,9 +234,25 @@ func (e *election) postponeCampaign(isVote bool) {
 // forgetExpiredLeader ends the lease under which CheckQuorum makes a follower ignore vote requests.
 func (e *election) forgetExpiredLeader() {
 	isFollowing := e.raft.role == raft.StateFollower && e.raft.hasLeader()
-	hasLeaderExpired := e.endpoint.Clock.Now() >= e.getLeaderExpiry() && !e.log.isSyncing()
+	hasLeaderExpired := (e.endpoint.Clock.Now() >= e.getLeaderExpiry() || e.isLeaderZoneLost()) && !e.log.isSyncing()
 	if isFollowing && hasLeaderExpired {
 		e.raft.callNode(func(node *raft.RawNode) { _ = node.ForgetLeader() })
+	}
+}
+
+// isLeaderZoneLost reports that neither the leader nor its zone answers. The sites start their stall timeouts at different
+// times, so without this the later one would ignore the first candidate of the other.
+func (e *election) isLeaderZoneLost() bool {
+	return e.endpoint.Clock.Now() >= e.leaderContactAt+minStallTimeout && e.endpoint.IsInSilentZone(e.nodes[e.leaderIndex])
+}
+
+// recordRival takes the pre-vote request of another member. Of two members that campaign within one round trip, both
+// would pass the pre-vote, and each would get the votes of its own site. So only the one with the newer log, or else with
+// the lower index, continues.
+func (e *election) recordRival(member int, request *wire.RaftMessage) {
+	isPreferred := e.log.last.IsBefore(request.Log) || e.log.last == request.Log && member < e.selfIndex
+	if e.raft.role == raft.StatePreCandidate && request.Term > e.raft.term && isPreferred {
+		e.hasWithdrawn = true
 	}
 }
 

@@ -104,6 +104,11 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 	case pb.MsgVote, pb.MsgPreVote, pb.MsgVoteResp, pb.MsgPreVoteResp:
 		// The fence set cancels forgotten votes, and the floor protects forgotten entries.
 		if g.recovery.passesFence(kind, received.FenceSet) && g.recovery.passesFloor(kind, received.Log) {
+			if kind == pb.MsgPreVote {
+				g.election.recordRival(sender, received)
+			} else if kind == pb.MsgPreVoteResp && !received.IsReject && g.election.hasWithdrawn {
+				return
+			}
 			g.election.forgetExpiredLeader()
 			g.raft.stepMessage(message)
 		}
