@@ -68,6 +68,24 @@ func TestConcurrentMediumWritesAreSavedOverASlowLink(t *testing.T) {
 	}
 }
 
+// The link carries one body in 4 s, and an aborted one too. Probes through a load balancer report no progress.
+func TestWriteThroughOneURLKeepsItsBufferedUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := sharedLink{make(chan struct{}, 1), 4 * time.Second}
+		network := startFakeNetwork(t, 1, func(request receivedRequest) behaviour {
+			if request.method != http.MethodPut {
+				return sendOutcome(publicapi.OutcomeFailed)
+			}
+			link.transferPacket()
+			return sendOutcome(publicapi.OutcomeSaved)
+		})
+		startedAt := time.Now()
+		if count := network.countFailedWrites(t, 1, 500_000); count > 0 || time.Since(startedAt) > 5*time.Second {
+			t.Errorf("%d writes failed after %v, expected the answer of the first upload after 4 s", count, time.Since(startedAt))
+		}
+	})
+}
+
 func TestConcurrentMediumWritesHedgeOnAFastLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// Every first attempt is lost, and so is the first hedge.

@@ -25,6 +25,9 @@ That replaces the exclusive and speculative states, and fixes [long uploads thro
 
 Writes of 60 KB through a load balancer at 128 kbit/s then failed 2 of 3 times, also when a repeat waited for the duration of the last upload. Waiting 1 s more saves the fourth upload, and all three pass.
 
+Through default nginx at 1 Mbit/s, keeping the newest was a regression: 300, 500 and 700 KB took 7.4, 9.8 and 12.1 s, against 4.8, 6.8 and 8.9 s in the previous release, so the command line's timeout failed 500 KB.
+Resetting the aborted connection gained about 0.5 s, and was dropped. Aborting nothing without reported progress gave 4.8, 6.7 and 9.9 s, but fails 1 MiB on a link that is shared equally. So it applies up to 768 KiB.
+
 ## Result
 
 Four of those seven known issues are closed. [Two lost uploads](bug-probes-keep-lost-uploads.md), [a browser's six connections](bug-hedges-wait-for-connections.md) and [concurrent reads](bug-own-hedges-fill-slow-link.md) remain.

@@ -13,6 +13,8 @@ const (
 	// maxDuplicateDuration is the time for which two uploads may share the link.
 	maxDuplicateDuration = 2 * time.Second
 	uploadProbeInterval  = time.Second
+	// Most of a body of up to maxBufferedSize is sent or buffered by then, so an abort would only discard its answer.
+	maxBufferedSize = 768 << 10
 	// ProbeTimeout allows for the queue of a full link. An answered probe counts for as long.
 	ProbeTimeout = 4 * time.Second
 )
@@ -63,7 +65,7 @@ func (c *Call) selectUpload(now time.Duration) (keptIndex int) {
 			keptIndex, earliestEnd = index, endsAt
 		}
 	}
-	isInBuffer := math.IsInf(earliestEnd, 1) && c.bodySize <= 2*largeBodySize
+	isInBuffer := math.IsInf(earliestEnd, 1) && c.bodySize <= maxBufferedSize
 	if isInBuffer || now < c.getLastStart()+maxDuplicateDuration {
 		return -1
 	}

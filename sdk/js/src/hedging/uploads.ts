@@ -5,6 +5,7 @@ export const MIN_UPLOAD_SIZE = 16 << 10;
 export const PROBE_TIMEOUT_MS = 4000;
 const PROBE_INTERVAL_MS = 1000;
 const MAX_DUPLICATE_DURATION_MS = 2000;
+const MAX_BUFFERED_SIZE = 768 << 10;
 const UPLOAD_DELAY_MS_PER_BYTE = 0.0005;
 const DUPLICATE_DELAY_MS_PER_BYTE = 0.03;
 const MAX_DUPLICATE_DELAY_MS = 8000;
@@ -111,7 +112,7 @@ export class Uploads {
         [kept, earliestEnd] = [upload, endsAt];
       }
     }
-    const isInBuffer = earliestEnd === Infinity && this.bodySize <= 2 * LARGE_BODY_SIZE;
+    const isInBuffer = earliestEnd === Infinity && this.bodySize <= MAX_BUFFERED_SIZE;
     return isInBuffer || now < this.attempts.at(-1)!.startedAt + MAX_DUPLICATE_DURATION_MS ? undefined : kept;
   }
 
