@@ -69,8 +69,10 @@ func Open() (*Firewall, error) {
 		output:   addChain("output", nftables.ChainHookOutput, nftables.ChainPriorityFilter),
 		peerLoss: addChain("peer_loss", nftables.ChainHookInput, nftables.ChainPriorityFilter),
 
-		zoneIsolation: addChain("zone_isolation", nftables.ChainHookInput, nftables.ChainPriorityFilter),
+		// The isolation follows the delay, so it also drops the packets in transit. Otherwise every zone would get the last
+		// entries of a lost leader, and no read would wait for an election.
 		zoneDelay:     addChain("zone_delay", nftables.ChainHookInput, nftables.ChainPrioritySecurity),
+		zoneIsolation: addChain("zone_isolation", nftables.ChainHookInput, nftables.ChainPriorityRef(*nftables.ChainPrioritySecurity+1)),
 	}
 	if err := connection.Flush(); err != nil {
 		_ = connection.CloseLasting()
