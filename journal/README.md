@@ -470,3 +470,4 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A dropped administrative request waits for its timeout | open | [dropped-admin-request-waits](bug-dropped-admin-request-waits.md) |
 | `status` named no cause for a shard without a lease | fixed | [missing-lease-has-no-diagnosis](bug-missing-lease-has-no-diagnosis.md) |
 | A Raft message of a negative type made a node panic | fixed | [negative-raft-type](bug-negative-raft-type.md) |
+| After the loss of a distant zone, reads of its last writes wait for an election | open, in whole or in part | [reads-wait-for-distant-election](bug-reads-wait-for-distant-election.md) |
