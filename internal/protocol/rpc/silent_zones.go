@@ -72,7 +72,9 @@ func (s *silentZones) recordReply(peer wire.NodeID) {
 }
 
 // IsInSilentZone reports that peer is in another zone, of which several peers are overdue and none has replied since.
-func (e *Endpoint) IsInSilentZone(peer wire.NodeID) bool { return e.isInSilentZone(peer, e.Clock.Now()) }
+func (e *Endpoint) IsInSilentZone(peer wire.NodeID) bool {
+	return e.isInSilentZone(peer, e.Clock.Now())
+}
 
 // isInSilentZone is false while this node is impaired, because its losses then say nothing about its peers.
 func (e *Endpoint) isInSilentZone(peer wire.NodeID, now time.Duration) bool {
