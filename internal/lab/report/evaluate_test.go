@@ -50,7 +50,10 @@ func addBurst(capacityFactor, attemptFactor, start, end float64) func(*Input) {
 	return func(input *Input) {
 		editSomeReads(0, keyCount, start, end, setError)(input)
 		input.Capacity, input.RefusalCost = Capacity{capacity, getInterval(0, 5)}, 50*time.Microsecond
-		input.Bursts = []Burst{{Interval: getInterval(12, 20), CapacityFactor: capacityFactor, AttemptCount: int64(8 * capacity * attemptFactor)}}
+		input.Bursts = []Burst{{
+			Interval: getInterval(12, 20), CapacityFactor: capacityFactor,
+			CallCount: int64(8 * capacity * min(capacityFactor, attemptFactor)), AttemptCount: int64(8 * capacity * attemptFactor),
+		}}
 		if input.Gates = nil; capacityFactor == gatedCapacityFactor {
 			input.Gates = []string{"A9"}
 		}
@@ -169,6 +172,11 @@ func TestEachGateCanFail(t *testing.T) {
 		{name: "descriptor limit", edit: combineEdits(addBurst(2, 2, 0, 0), func(input *Input) { input.Bursts[0].PreventedCount = 1 }), inconclusive: []string{"A9"}},
 		{name: "ten times the capacity", edit: addBurst(10, 10, 12, 20)},
 		{name: "ten times the capacity not delivered", edit: addBurst(10, 9, 0, 0), inconclusive: []string{"overload-sent"}},
+		{name: "clients withhold attempts", edit: combineEdits(addBurst(10, 10, 0, 0), func(input *Input) { input.Bursts[0].AttemptCount /= 5 })},
+		{name: "hedges replace missing calls", edit: combineEdits(addBurst(10, 20, 0, 0), func(input *Input) { input.Bursts[0].CallCount /= 2 }), inconclusive: []string{"overload-sent"}},
+		{name: "a tenth of the calls without a descriptor", edit: combineEdits(addBurst(10, 10, 0, 0), func(input *Input) {
+			input.Bursts[0].PreventedCount = input.Bursts[0].CallCount / 10
+		}), inconclusive: []string{"overload-sent"}},
 		{name: "surge", edit: addBurst(0.8, 1, 0, 0)},
 		{name: "surge with a miss", edit: addBurst(0.8, 1, 12, 12.002), failed: []string{"surge"}},
 		{name: "one warm miss", edit: combineEdits(requireTimelyReads, editSomeReads(31, 32, 15, 15.1, setError))},

@@ -16,7 +16,7 @@ const (
 	goodputBinsPerSecond = 50
 	// gatedCapacityFactor is the load at which A9 limits the goodput.
 	gatedCapacityFactor = 2
-	// minDeliveredShare of a burst's reads must become attempts, which allows for random arrivals.
+	// minDeliveredShare of a burst's reads must be offered, which allows for random arrivals.
 	minDeliveredShare = 0.95
 )
 
@@ -32,6 +32,8 @@ type Burst struct {
 	// Offset is the start in the attack phase. Unlike Interval, it is exactly equal on all machines.
 	Offset         time.Duration `json:"offset_ns"`
 	CapacityFactor float64       `json:"capacity_factor"`
+	// CallCount counts the scheduled reads that were passed to a client, which may withhold their attempts.
+	CallCount int64 `json:"call_count"`
 	// AttemptCount counts the readers' HTTP attempts, with hedges and retries.
 	AttemptCount int64 `json:"attempt_count"`
 	// PreventedCount counts further attempts, for which the generator had no free descriptor.
@@ -40,9 +42,14 @@ type Burst struct {
 
 func (b Burst) hasGoodputGate() bool { return math.Abs(b.CapacityFactor-gatedCapacityFactor) < 1e-6 }
 
-// getAttemptFactor returns m, the rate of attempts over the capacity.
-func (e *evaluation) getAttemptFactor(burst Burst) float64 {
-	return divide(float64(burst.AttemptCount), burst.End.Sub(burst.Start).Seconds()*e.input.Capacity.ReadRate)
+// getCapacityFactor returns the rate of count events in burst, over the capacity.
+func (e *evaluation) getCapacityFactor(burst Burst, count int64) float64 {
+	return divide(float64(count), burst.End.Sub(burst.Start).Seconds()*e.input.Capacity.ReadRate)
+}
+
+// getOfferedFactor leaves out one call for each prevented attempt, which may have been the call's only one.
+func (e *evaluation) getOfferedFactor(burst Burst) float64 {
+	return e.getCapacityFactor(burst, max(burst.CallCount-burst.PreventedCount, 0))
 }
 
 // getRefusalRatio returns r, the CPU time of a bare refusal over the nodes' CPU time for a read at capacity.
@@ -81,10 +88,11 @@ func sumSeconds(counts []float64, seconds secondRange) (sum float64) {
 	return sum
 }
 
-// requireDelivery withdraws a pass if the generator did not send the load of burst.
+// requireDelivery withdraws a pass if the generator did not offer the load of burst.
 func (e *evaluation) requireDelivery(gate Gate, burst Burst) Gate {
-	if factor := e.getAttemptFactor(burst); gate.Status == StatusPassed && factor < minDeliveredShare*burst.CapacityFactor {
-		return gate.setInconclusive(fmt.Sprintf("the attempts were %.2f times the capacity, expected at least %.2f", factor, burst.CapacityFactor))
+	if factor := e.getOfferedFactor(burst); gate.Status == StatusPassed && factor < minDeliveredShare*burst.CapacityFactor {
+		return gate.setInconclusive(fmt.Sprintf("the calls, less %d attempts without a descriptor, were %.2f times the capacity, expected %.2f",
+			burst.PreventedCount, factor, burst.CapacityFactor))
 	}
 	return gate
 }
@@ -96,7 +104,7 @@ func (e *evaluation) evaluateGoodput() Gate {
 		return gate.setInconclusive("no burst at twice the capacity")
 	}
 	burst, capacity := e.input.Bursts[index], e.input.Capacity.ReadRate
-	attemptFactor, refusalRatio := e.getAttemptFactor(burst), e.getRefusalRatio()
+	attemptFactor, refusalRatio := e.getCapacityFactor(burst, burst.AttemptCount), e.getRefusalRatio()
 	goodput, isMeasured := e.findWorstGoodput(burst)
 	if !isMeasured || refusalRatio == 0 {
 		return gate.setInconclusive("the burst is too short, or the capacity or the cost of a refusal was not measured")
@@ -130,10 +138,10 @@ func (e *evaluation) evaluateBurstGates() (gates []Gate) {
 					missCount, sumSeconds(e.traffic.AllReads.Counts, seconds), burst.CapacityFactor)
 		default:
 			goodput, _ := e.findWorstGoodput(burst)
-			factor := e.getAttemptFactor(burst)
+			factor := e.getOfferedFactor(burst)
 			gate = Gate{ID: "overload-sent", Description: "The generator delivered the overload", Limit: formatNumber(burst.CapacityFactor) + " times the capacity"}.
-				setVerdict(true, factor, "attempts at %.1f times the capacity, and %d without a descriptor; goodput %.0f reads/s in the worst 2 s",
-					factor, burst.PreventedCount, goodput)
+				setVerdict(true, factor, "calls at %.1f and attempts at %.1f times the capacity, and %d without a descriptor; goodput %.0f%% of the capacity in the worst 2 s",
+					factor, e.getCapacityFactor(burst, burst.AttemptCount), burst.PreventedCount, 100*divide(goodput, e.input.Capacity.ReadRate))
 		}
 		gates = append(gates, e.requireDelivery(gate, burst))
 	}

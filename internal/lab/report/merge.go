@@ -83,6 +83,7 @@ func (i *Input) mergeBurst(burst Burst) {
 	if index < 0 {
 		i.Bursts = append(i.Bursts, burst)
 	} else {
+		i.Bursts[index].CallCount += burst.CallCount
 		i.Bursts[index].AttemptCount += burst.AttemptCount
 		i.Bursts[index].PreventedCount += burst.PreventedCount
 	}

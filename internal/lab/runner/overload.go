@@ -68,18 +68,20 @@ func (r *runner) measureCapacity(ctx context.Context) error {
 	return r.shareValue(ctx, capacityKey, fmt.Append(nil, best.AnswerRate))
 }
 
-// recordBurst counts the attempts that this machine's readers make during burst.
+// recordBurst counts the calls and the attempts that this machine's readers make during burst.
 func (r *runner) recordBurst(ctx context.Context, burst scenario.Burst, attackStart time.Time) {
 	start, end := attackStart.Add(burst.Start), attackStart.Add(burst.GetEnd(r.Scenario.Duration))
 	if !start.Before(end) || !timing.SleepUntil(ctx, start) {
 		return
 	}
+	initialCallCount := r.generator.GetScheduledReadCount()
 	initialMadeCount, initialPreventedCount := r.generator.GetReadAttemptCounts()
 	timing.SleepUntil(ctx, end)
 	madeCount, preventedCount := r.generator.GetReadAttemptCounts()
 	recorded := report.Burst{
 		Interval: newInterval(start, end), CapacityFactor: burst.ReadFactor * r.Scenario.Workload.CapacityShare,
-		AttemptCount: madeCount - initialMadeCount, PreventedCount: preventedCount - initialPreventedCount, Offset: burst.Start,
+		Offset: burst.Start, CallCount: r.generator.GetScheduledReadCount() - initialCallCount,
+		AttemptCount: madeCount - initialMadeCount, PreventedCount: preventedCount - initialPreventedCount,
 	}
 	r.record.AccessRecord(func(record *recording.Record) { record.Input.Bursts = append(record.Input.Bursts, recorded) })
 }

@@ -140,6 +140,7 @@ func (g *Generator) sendAppRead(ctx context.Context, read appRead) error {
 		read.app = g.readers[read.app.zone].unpooled.createApp()
 		defer read.app.Close()
 	}
+	g.scheduledReadCount.Add(1)
 	err := g.readKey(ctx, read.app, read.key, read.phase, read.scheduled)
 	if err != nil && read.isRetrying {
 		_ = g.readKey(ctx, read.app, read.key, history.PhaseRetry, time.Now())

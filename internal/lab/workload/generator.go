@@ -59,6 +59,8 @@ type Generator struct {
 	readers []*readerApps
 	writers *writerClients
 	lag     lagHistogram
+	// scheduledReadCount counts the reads of the open loop that have started, without the apps' retries.
+	scheduledReadCount atomic.Int64
 	// These count the reads that have ended.
 	readCount, failedReadCount atomic.Int64
 
@@ -145,6 +147,9 @@ func (g *Generator) GetReadAttemptCounts() (madeCount, preventedCount int64) {
 	}
 	return madeCount, preventedCount
 }
+
+// GetScheduledReadCount returns the reads of the open loop that have started.
+func (g *Generator) GetScheduledReadCount() int64 { return g.scheduledReadCount.Load() }
 
 // GetReadCounts returns the reads that have ended, and those of them that got no answer.
 func (g *Generator) GetReadCounts() (readCount, failedCount int64) {
