@@ -170,8 +170,9 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 	if r.generator != nil {
 		r.generator.SetAttackStart(attackStart)
 		load.Go(func() { r.runSweep(ctx, attackStart) })
-		for _, burst := range s.Workload.Bursts {
-			if s.Workload.CapacityShare > 0 {
+		if s.Workload.CapacityShare > 0 {
+			load.Go(func() { r.reportProblem(r.collectBetweenBursts(ctx, attackStart)) })
+			for _, burst := range s.Workload.Bursts {
 				load.Go(func() { r.recordBurst(ctx, burst, attackStart) })
 			}
 		}
