@@ -471,3 +471,5 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | `status` named no cause for a shard without a lease | fixed | [missing-lease-has-no-diagnosis](bug-missing-lease-has-no-diagnosis.md) |
 | A Raft message of a negative type made a node panic | fixed | [negative-raft-type](bug-negative-raft-type.md) |
 | After the loss of a distant zone, reads of its last writes wait for an election | open, in whole or in part | [reads-wait-for-distant-election](bug-reads-wait-for-distant-election.md) |
+| Writes are slow for seconds after one of two zones returns | open | [slow-writes-after-second-zone-returns](bug-slow-writes-after-second-zone-returns.md) |
+| One slow probe keeps a client in a far zone | open | [one-probe-hides-near-zone](bug-one-probe-hides-near-zone.md) |
