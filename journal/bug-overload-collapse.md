@@ -70,3 +70,5 @@ Only the runs with at most one miss were valid.
 | `flood`, 53 | Format 4 without it | 0 | 2.82 | 8.9% |
 
 Before the attack, a read cost 1,883 µs of processor time in the last run, and 1,483 with `f5f1d7e`. That difference is untraced.
+
+[Later runs](overload-generator.md) explain the lag of the generator, and four of them are valid.
