@@ -59,6 +59,8 @@ type attempt struct {
 	kind                AttemptKind
 	startedAt, failedAt time.Duration
 	isFailed            bool
+	// isDeclined marks an early hedge whose node is reachable, and has done no work for it.
+	isDeclined bool
 	// isScored is set once the attempt can no longer count against node.
 	isScored bool
 	uploadProgress
@@ -177,7 +179,15 @@ func (c *Call) hasOverdueAttempt(now time.Duration) bool {
 
 func (c *Call) getPendingCount() int { return len(c.attempts) - c.endedCount }
 
-func (c *Call) getLastStart() time.Duration { return c.attempts[len(c.attempts)-1].startedAt }
+// getLastStart ignores declined hedges, which must not postpone the attempt that replaces them.
+func (c *Call) getLastStart() (startedAt time.Duration) {
+	for _, sent := range c.attempts {
+		if !sent.isDeclined {
+			startedAt = sent.startedAt
+		}
+	}
+	return startedAt
+}
 
 // isStalled exempts the first attempt of a write, and the first hedge of a read, whose first attempt may have been late already.
 func (c *Call) isStalled() bool {
@@ -282,11 +292,26 @@ func (c *Call) recordLoss(lost *attempt) {
 	}
 }
 
-// selectNode returns a node again only if the call has asked every node. Only a first attempt may go to a node within its
-// Retry-After: the client then neither multiplies an overload nor leaves the cluster idle.
+// findDecliningNode returns a node that has declined a hedge of the call, and has had no attempt since. Unlike an untried
+// node, it is known to be reachable and has an open connection.
+func (c *Call) findDecliningNode(now time.Duration) (node string, isFound bool) {
+	for index, hedge := range c.attempts {
+		isAskedAgain := slices.ContainsFunc(c.attempts[index+1:], func(later attempt) bool { return later.node == hedge.node })
+		if hedge.isDeclined && !isAskedAgain && now >= c.class.busyUntil[hedge.node] {
+			return hedge.node, true
+		}
+	}
+	return "", false
+}
+
+// selectNode returns a node again only for a retry after its decline, or if the call has asked every node. Only a first attempt
+// may go to a node within its Retry-After: the client then neither multiplies an overload nor leaves the cluster idle.
 func (c *Call) selectNode(now time.Duration) (node string, isFound bool) {
 	if len(c.attempts) == 0 {
 		return c.selector.selectFirstNode(now), true
+	}
+	if node, isFound = c.findDecliningNode(now); isFound && c.getNextKind() == Retry {
+		return node, true
 	}
 	hasUntriedNode := len(c.attempts) < len(c.selector.nodes)
 	// A single URL may be a load balancer, which sends each attempt to another node.

@@ -51,7 +51,7 @@ func (s *Selector) RecordLateAnswer(node string, class *Class, sentAt, now time.
 
 // RecordDecline counts an early hedge that its node has declined. That is no failure, of the call or of the node.
 func (c *Call) RecordDecline(index int, now time.Duration) {
-	c.attempts[index].isScored, c.class.throttle.lastContactAt = true, now
+	c.attempts[index].isScored, c.attempts[index].isDeclined, c.class.throttle.lastContactAt = true, true, now
 	c.startBackoff(now)
 }
 

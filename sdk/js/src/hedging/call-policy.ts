@@ -79,7 +79,7 @@ export class CallPolicy {
       return undefined;
     }
     const isDue = this.hasFreeAttempt || (this.isBehindSchedule() && limiter.allowsRepeat(now));
-    const node = isDue && this.selectNode(now);
+    const node = isDue && ((kind === "retry" && this.findDecliningNode(now)) || this.selectNode(now));
     if (!node) {
       return undefined;
     }
@@ -110,9 +110,9 @@ export class CallPolicy {
   /** Precedes `startAttempt`. It postpones the round for a download in progress, and hedges a late one. */
   reviewDownloads(downloads: Downloads, deadline: number, now: number): void {
     this.restartRound(downloads.lastProgressAt);
-    const [only, lastAttempt] = [downloads.projectOnlyDownload(now), this.attempts.at(-1)];
+    const only = downloads.projectOnlyDownload(now);
     const mayHedge = !this.hasFreeAttempt && this.comparisonCount < MAX_COMPARISON_COUNT;
-    if (!only || !lastAttempt || !mayHedge || now < lastAttempt.startedAt + this.maxDelay) {
+    if (!only || this.attempts.length === 0 || !mayHedge || now < this.getLastStart() + this.maxDelay) {
       return;
     }
     // The two windows of a comparison take twice as long on a shared link.
@@ -161,7 +161,7 @@ export class CallPolicy {
   }
 
   recordDecline(hedge: PlannedAttempt, now: number): void {
-    [hedge.isScored, this.trafficClass.throttle.lastContactAt] = [true, now];
+    [hedge.isScored, hedge.isDeclined, this.trafficClass.throttle.lastContactAt] = [true, true, now];
     this.startBackoff(now);
   }
 
@@ -297,7 +297,7 @@ export class CallPolicy {
 
   private isBehindSchedule(): boolean {
     if (this.lateRefusalCount >= MAX_LATE_REFUSAL_COUNT) {
-      return this.attempts.at(-1)!.startedAt < this.roundStartedAt;
+      return this.getLastStart() < this.roundStartedAt;
     }
     const totals = this.trafficClass.schedule.attemptTotals;
     const total = totals[Math.min(this.round, totals.length - 1)]!;
@@ -316,6 +316,11 @@ export class CallPolicy {
 
   private getPendingCount(): number {
     return this.attempts.filter(isPending).length;
+  }
+
+  /** Ignores declined hedges, which must not postpone the attempt that replaces them. */
+  private getLastStart(): number {
+    return this.attempts.filter(({ isDeclined }) => !isDeclined).at(-1)?.startedAt ?? 0;
   }
 
   private getRoundEnd(): number {
@@ -350,7 +355,7 @@ export class CallPolicy {
     [this.round, this.roundStartedAt, this.extendedUntil] = [this.round + 1, now, 0];
     const isRefused = this.failureCount > 0 && this.errorShard === undefined;
     const growth = isRefused || now < this.trafficClass.backoffUntil ? FREE_INTERVAL_GROWTH : 1;
-    this.hasFreeAttempt = now >= this.attempts.at(-1)!.startedAt + growth * this.maxDelay;
+    this.hasFreeAttempt = now >= this.getLastStart() + growth * this.maxDelay;
     this.recordLosses((attempt) => isPending(attempt) && now >= attempt.startedAt + this.firstDelay);
   }
 
@@ -363,6 +368,16 @@ export class CallPolicy {
       attempt.isScored = true;
       this.selector.recordLoss(attempt.node, attempt.startedAt);
     }
+  }
+
+  /** Returns a node that has declined a hedge of the call, and has had no attempt since. It is known to be reachable. */
+  private findDecliningNode(now: number): string | undefined {
+    return this.attempts.find(
+      ({ node, isDeclined }, index) =>
+        isDeclined &&
+        !this.attempts.slice(index + 1).some((later) => later.node === node) &&
+        now >= (this.trafficClass.busyUntil.get(node) ?? 0),
+    )?.node;
   }
 
   /** Returns a node again only if the call has asked every node. Only a first attempt ignores Retry-After. */
