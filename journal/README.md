@@ -403,6 +403,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Node.js kept downloading after an abort | fixed | [node-ignores-abort-after-gc](bug-node-ignores-abort-after-gc.md) |
 | A lost probe delays the hedge of a slow download | fixed | [lost-link-probe-delays-read](bug-lost-link-probe-delays-read.md) |
 | Hedges of concurrent calls fill the client's slow link | open, in whole or in part | [own-hedges-fill-slow-link](bug-own-hedges-fill-slow-link.md) |
+| A block on slow machines starts a storm of refusals and retries | open, in whole or in part | [retry-storm-on-slow-machines](bug-retry-storm-on-slow-machines.md) |
 | Browsers behind one full link take it for an outage | open, in whole or in part | [browsers-fill-shared-link](bug-browsers-fill-shared-link.md) |
 | A periodic gap in the survey gauges kept alerts pending | fixed | [survey-gap-silences-alerts](bug-survey-gap-silences-alerts.md) |
 | An interrupted part took the start of its import with it | fixed | [terminated-reading-part-loses-start](bug-terminated-reading-part-loses-start.md) |
