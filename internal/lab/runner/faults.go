@@ -104,14 +104,18 @@ func (r *runner) startDiskFaultBound(ctx context.Context, events []faultplan.Eve
 	if len(r.localNodes) == 0 || !slices.ContainsFunc(events, faultplan.Event.IsDiskFault) {
 		return bound
 	}
-	observeDirectory := func() {
-		// The node may be down. The bound then stays as it is, which is safe.
-		if directory, err := r.admin.getDirectory(ctx); err == nil {
+	observeDirectory := func() error {
+		directory, err := r.admin.getDirectory(ctx)
+		if err == nil {
 			bound.ObserveDirectory(directory)
 		}
+		return err
 	}
-	observeDirectory()
-	r.repeatInBackground(ctx, pollInterval, observeDirectory)
+	// A failure leaves the bound as it is, which is safe. The first directory gets several attempts, because a busy node may time out.
+	firstContext, cancel := context.WithTimeout(ctx, adminRequestTimeout)
+	defer cancel()
+	_ = timing.RetryUntilSuccess(firstContext, pollInterval, observeDirectory)
+	r.repeatInBackground(ctx, pollInterval, func() { _ = observeDirectory() })
 	return bound
 }
 
