@@ -1,6 +1,6 @@
 # The full-scale runs
 
-**The target is not met.** 4,096 nodes held the rates for ten minutes with 409 blocked, and gave no wrong answer. They missed A1, A3,
+**The target is not met.** [The latest run](#the-full-size-at-9634a063-failed-and-invalid) collapsed. In the second attempt, 4,096 nodes held the rates for ten minutes with 409 blocked, and gave no wrong answer. They missed A1, A3,
 A6 and the memory limit, and a flood saturated the machines. [first-release-figures.md](first-release-figures.md#scale) has the figures.
 
 ## First attempt: collapse before the attack
@@ -113,7 +113,7 @@ It counts as failed all the same, because **the cluster collapsed and did not re
 | Refills | 30 in about 4,900 restarts with intact disks, against 396 in 760 at `c3d337a`. They are not traced. |
 | Start | 87 machines had a node that was not ready after 30 s, and the others needed 28 to 30. No one shard was late: after 20 s, 57 of 129 had not rotated yet, on machines that were 92% busy. |
 
-**The bottleneck was the machines' network, in front of the nodes.** Each machine's tunnel has one thread, which was 58% busy before the attack, and 75 to 90% in the storm.
+**The queues were in front of the nodes, probably in the machines' network.** Each machine's tunnel has one thread, which was 58% busy before the attack, and 75 to 90% in the storm.
 Slow reads waited for barriers, silent members and transit, and hardly ever in a node's own queue. The storm feeds itself:
 
 | Median machine, a second | Before the attack | Blocked, no storm | Storm |
@@ -126,4 +126,22 @@ At a healthy generator, warm readers missed six times as often as cold ones, eve
 
 **Wrong guess: that a quarter predicts the whole.** At the same density a read needed 27 packets at 1,024 nodes, and 39 at 4,096, so the tunnels had half the headroom.
 `c3d337a` had no such storm in its 146 s of attack, on worse hosts. So the next question is whether the changes since `6a75525` cause it: wider hedges, hedges that are declined later, and
-connection races. 512 nodes on 17 machines, whose tunnels are as busy, can compare those versions.
+connection races. 512 nodes on 15 machines, whose tunnels are as busy, should be able to compare those versions.
+
+### 512 nodes did not reproduce the storm
+
+`9634a063` on 15 eight-core machines with 5 generators, a million keys, an epoch of 30 s, and 50 s of the block with 2% crashing. Both runs were invalid, with 12 and 10% of steal.
+
+| Rates | Median tunnel | Datagrams a machine, a second | Missed reads | Warm p99.9 |
+|---|---|---|---|---|
+| Normal | 49% | 12,000 | 0 | 586 ms |
+| 1.8 times | 66% | 19,000 to 24,000 | 0 of 3.4 million | 975 ms |
+
+So as many datagrams as in the storm caused none here. **A busy tunnel alone is not the cause**, and I did not compare the versions. These runs used 66 core-hours, about 45 of them idle by mistake.
+The candidates that remain:
+
+- **Sessions.** At the full size, nodes dropped 0.16 datagrams for each client request because they did not know the session. Each restart makes 4,095 peers lose a message and repeat a handshake.
+  First contacts also last minutes at that size, and may explain part of the 39 packets. Handshakes were not counted.
+- **The listener's read limit,** whose target latency is below that of slow machines. [The model](bug-retry-storm-on-slow-machines.md) shows it, but the report does not count those refusals.
+- **Wider and later-declined hedges.** Commit `419e85dc` removes both, and the next commit restores them. It sends fewer datagrams in the simulator, and has no real run.
+- **The harness's pool,** which keeps two idle connections for each of 4,096 nodes, and so reconnects more than at any smaller size.
