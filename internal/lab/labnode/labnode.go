@@ -163,6 +163,7 @@ func takeSample(ctx context.Context, server *node.Node) (recording.Sample, error
 		},
 		PeakBytes: memory.VmHWM,
 		Drops:     map[string]uint64{},
+		Datagrams: server.GetSentDatagramCounts(),
 	}
 	for cause, count := range traffic.Drops {
 		if count > 0 {

@@ -38,10 +38,11 @@ func MergeDirectories(directories []Directory) (report.Input, error) {
 	}
 	input.ClockError = getClockError(records)
 	input.ExtraGates = append(input.ExtraGates, buildHarnessGate(records))
+	input.Datagrams = report.DatagramCounts{}
 	var historyPaths []string
 	for _, directory := range directories {
 		historyPaths = append(historyPaths, directory.ListHistoryPaths()...)
-		tornCount, err := directory.visitSamples(func(sample report.Sample) { input.Samples = append(input.Samples, sample) })
+		tornCount, err := directory.visitSamples(input.Datagrams, func(sample report.Sample) { input.Samples = append(input.Samples, sample) })
 		if err != nil {
 			return report.Input{}, err
 		}

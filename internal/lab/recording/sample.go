@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
 )
 
@@ -19,6 +21,8 @@ type Sample struct {
 	PeakBytes uint64 `json:"peak_bytes"`
 	// Drops counts what the transport discarded, by cause.
 	Drops map[string]uint64 `json:"drops,omitempty"`
+	// Datagrams counts the sent datagrams, by kind.
+	Datagrams map[string]uint64 `json:"datagrams,omitempty"`
 }
 
 // AppendSample writes sample with one call of Write. The line starts with the line break, which separates
@@ -32,23 +36,39 @@ func AppendSample(writer io.Writer, sample Sample) error {
 	return err
 }
 
-// visitSamples calls visit for each sample in the directory, and returns the number of torn lines.
-func (d Directory) visitSamples(visit func(report.Sample)) (tornCount int, err error) {
+// visitSamples calls visit for each sample in the directory, adds their datagrams to datagrams, and returns the number of torn lines.
+func (d Directory) visitSamples(datagrams report.DatagramCounts, visit func(report.Sample)) (tornCount int, err error) {
 	for _, path := range d.listNodeFiles("jsonl") {
 		content, err := os.ReadFile(path)
 		if err != nil {
 			return 0, err
 		}
+		var previous Sample
 		for line := range bytes.Lines(bytes.TrimSpace(content)) {
 			var sample Sample
 			if json.Unmarshal(line, &sample) == nil {
 				// The memory gate must also see a peak between two samples.
 				sample.ResidentBytes = max(sample.ResidentBytes, sample.PeakBytes)
 				visit(sample.Sample)
+				addDatagramIncrease(datagrams, &previous, &sample)
+				previous = sample
 			} else {
 				tornCount++
 			}
 		}
 	}
-	return tornCount, d.visitPackedSamples(visit)
+	return tornCount, d.visitPackedSamples(datagrams, visit)
+}
+
+// addDatagramIncrease assigns the increase between two samples of one node to the second before the later one.
+func addDatagramIncrease(datagrams report.DatagramCounts, previous, current *Sample) {
+	const second = history.Time(time.Second)
+	for kind, count := range current.Datagrams {
+		if previous.Incarnation == current.Incarnation {
+			count -= previous.Datagrams[kind]
+		}
+		if count > 0 {
+			datagrams.AddCount(kind, current.Time/second*second-second, count)
+		}
+	}
 }

@@ -53,8 +53,12 @@ func listSlowReadColumns() (columns []sampleColumn) {
 	return columns
 }
 
-// packedSamples holds, for each column, the differences between consecutive samples.
-type packedSamples [][]int64
+// packedSamples is the content of the file of samples in a summary.
+type packedSamples struct {
+	// Columns holds, for each of sampleColumns, the differences between consecutive samples.
+	Columns   [][]int64
+	Datagrams report.DatagramCounts
+}
 
 // Summarize writes what a report needs besides the history to destination, which must not exist.
 func (d Directory) Summarize(destination Directory) error {
@@ -62,11 +66,11 @@ func (d Directory) Summarize(destination Directory) error {
 	if err != nil {
 		return err
 	}
-	packed := make(packedSamples, len(sampleColumns))
+	packed := packedSamples{Columns: make([][]int64, len(sampleColumns)), Datagrams: report.DatagramCounts{}}
 	var previous report.Sample
-	tornCount, err := d.visitSamples(func(sample report.Sample) {
+	tornCount, err := d.visitSamples(packed.Datagrams, func(sample report.Sample) {
 		for index, column := range sampleColumns {
-			packed[index] = append(packed[index], column.getValue(&sample)-column.getValue(&previous))
+			packed.Columns[index] = append(packed.Columns[index], column.getValue(&sample)-column.getValue(&previous))
 		}
 		previous = sample
 	})
@@ -101,7 +105,7 @@ func (d Directory) writeLogExcerpt(destination Directory) error {
 }
 
 // visitPackedSamples has no effect unless Summarize wrote the directory.
-func (d Directory) visitPackedSamples(visit func(report.Sample)) error {
+func (d Directory) visitPackedSamples(datagrams report.DatagramCounts, visit func(report.Sample)) error {
 	compressed, err := os.ReadFile(d.getPackedSamplePath())
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -112,10 +116,15 @@ func (d Directory) visitPackedSamples(visit func(report.Sample)) error {
 	if err != nil {
 		return fmt.Errorf("read %s: %w", d.getPackedSamplePath(), err)
 	}
+	for kind, counts := range packed.Datagrams {
+		for start, count := range counts {
+			datagrams.AddCount(kind, start, count)
+		}
+	}
 	var sample report.Sample
-	for rowIndex := range packed[0] {
+	for rowIndex := range packed.Columns[0] {
 		for index, column := range sampleColumns {
-			column.setValue(&sample, column.getValue(&sample)+packed[index][rowIndex])
+			column.setValue(&sample, column.getValue(&sample)+packed.Columns[index][rowIndex])
 		}
 		visit(sample)
 	}
@@ -132,8 +141,8 @@ func decodePackedSamples(compressed []byte) (packed packedSamples, err error) {
 	if _, err := encoded.ReadFrom(decompressor); err != nil {
 		return packed, err
 	}
-	if err = gob.NewDecoder(&encoded).Decode(&packed); err == nil && len(packed) != len(sampleColumns) {
-		err = fmt.Errorf("it has %d columns, expected %d", len(packed), len(sampleColumns))
+	if err = gob.NewDecoder(&encoded).Decode(&packed); err == nil && len(packed.Columns) != len(sampleColumns) {
+		err = fmt.Errorf("it has %d columns, expected %d", len(packed.Columns), len(sampleColumns))
 	}
 	return packed, err
 }

@@ -37,6 +37,7 @@ func Evaluate(input Input) Report {
 	report.Traffic = e.traffic.summarize()
 	report.Load = e.load.summarize(&input, &schedule, e.traffic)
 	report.SlowReads = countSlowReads(&input, &schedule, e.load.nodes)
+	report.Datagrams = e.summarizeDatagrams()
 	report.Zones, report.ZoneEvents = e.summarizeZones(), e.listZoneEvents()
 	report.Timeline = e.buildTimeline()
 	report.Gates = slices.Concat(e.evaluateSafetyGates(), report.Validity.applyToGates(e.evaluateAttackGates(), report.Traffic.AllReads))

@@ -49,6 +49,7 @@ type Report struct {
 	Traffic   Traffic        `json:"traffic"`
 	Load      Load           `json:"load"`
 	SlowReads []SlowReads    `json:"slow_reads"`
+	Datagrams []DatagramKind `json:"datagrams"`
 
 	Zones      []ZoneSummary `json:"zones,omitempty"`
 	ZoneEvents []ZoneEvent   `json:"zone_events,omitempty"`

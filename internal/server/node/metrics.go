@@ -18,6 +18,7 @@ func (n *Node) newRegistry(service *admin.Service) *prometheus.Registry {
 		prometheus.CollectorFunc(n.collectProcessMetrics),
 		prometheus.CollectorFunc(n.publicMonitor.collectMetrics),
 		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { metricSink(metrics).addTransport(n.transport.GetCounters()) }),
+		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { metricSink(metrics).addDatagrams(n.GetSentDatagramCounts()) }),
 		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { metricSink(metrics).addStorage(n.store.GetStatistics()) }),
 	)
 	return registry
@@ -57,6 +58,13 @@ func (sink metricSink) addTransport(counters transport.Counters) {
 	for cause, count := range counters.Drops {
 		sink.addMetric(prometheus.CounterValue, "transport_drops_total", "Discarded datagrams, messages and streams, by cause.",
 			float64(count), prometheus.Labels{"cause": transport.DropCause(cause).String()})
+	}
+}
+
+func (sink metricSink) addDatagrams(countsByKind map[string]uint64) {
+	for kind, count := range countsByKind {
+		sink.addMetric(prometheus.CounterValue, "transport_sent_datagrams_total", "UDP datagrams sent to peers, by the kind of their first message.",
+			float64(count), prometheus.Labels{"kind": kind})
 	}
 }
 

@@ -261,6 +261,9 @@ func (n *Node) GetClientRequestCount() uint64 { return n.server.GetClientRequest
 // GetTransportCounters returns the totals of the peer transport.
 func (n *Node) GetTransportCounters() transport.Counters { return n.transport.GetCounters() }
 
+// GetSentDatagramCounts returns the totals by kind.
+func (n *Node) GetSentDatagramCounts() map[string]uint64 { return n.transport.GetSentDatagramCounts() }
+
 // Wait blocks until ctx ends, the store or the transport fails, or the roster proves outdated, and then stops the node.
 // When ctx ends, the node fails /readyz but serves for its shutdown delay, the requests in progress then get
 // DrainTimeout while its peers take over its work, and the result is nil. Wait must be called exactly once.

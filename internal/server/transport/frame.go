@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
@@ -46,6 +47,8 @@ type frame struct {
 	messageSize   uint32
 	fragmentIndex uint8
 	kind          frameKind
+	// messageKind is set only in a fragment that getFragment has returned.
+	messageKind wire.MessageKind
 }
 
 func (f *frame) getEncodedSize() int {
@@ -110,5 +113,6 @@ func getFragment(message []byte, messageID uint64, index int) frame {
 		messageID:     messageID,
 		messageSize:   uint32(len(message)),
 		fragmentIndex: uint8(index),
+		messageKind:   wire.GetMessageKind(message),
 	}
 }

@@ -36,6 +36,7 @@ func (t *Transport) getPendingHandshake(p *peer, now time.Duration) *pendingHand
 func (t *Transport) addHello(batch *sendBatch, p *peer, now time.Duration) {
 	if pending := t.getPendingHandshake(p, now); pending != nil {
 		t.addHandshakePacket(batch, p, packetHello, newHelloBlock(p, pending.challenge), now)
+		t.sender.sentCounts[kindHello]++
 	}
 }
 
@@ -53,6 +54,7 @@ func (t *Transport) answerHello(batch *sendBatch, p *peer, hello *packet, now ti
 		}
 		offer := handshakeBlock{challenge: pending.challenge, echo: peerChallenge, credential: selected}
 		t.addHandshakePacket(batch, p, packetOffer, &offer, now)
+		t.sender.sentCounts[kindOffer]++
 	}
 }
 

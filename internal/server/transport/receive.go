@@ -82,6 +82,7 @@ func (r *receiver) handleSealedPacket(p *peer, received *packet, datagram []byte
 		r.counters.addDrops(DropUnknownSession, 1)
 		returned := appendPacketPrefix(r.replies.getBuffer(), received.kind|packetReturnedFlag, r.nodeID)
 		r.replies.addDatagram(append(returned, datagram[packetPrefixSize:]...), p, r.now)
+		r.sender.sentCounts[kindReturned]++
 		return
 	}
 	isNewSession := s == nil

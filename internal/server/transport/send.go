@@ -36,12 +36,13 @@ type senderState struct {
 	// nextMessageID starts at a random value, so that fragments from before a restart match no later message.
 	nextMessageID uint64
 	retained      retainedMessages
+	sentCounts    map[datagramKind]uint64
 }
 
 func newSenderState() senderState {
 	var seed [8]byte
 	_, _ = rand.Read(seed[:]) // rand.Read never returns an error.
-	return senderState{waitingPeers: make(map[*peer]struct{}), nextMessageID: binary.BigEndian.Uint64(seed[:])}
+	return senderState{waitingPeers: make(map[*peer]struct{}), sentCounts: make(map[datagramKind]uint64), nextMessageID: binary.BigEndian.Uint64(seed[:])}
 }
 
 // removeFrames removes the oldest count frames of p. An idle peer keeps no queue memory.
@@ -179,6 +180,7 @@ func (t *Transport) addSessionDatagrams(batch *sendBatch, p *peer, s *session, f
 	for s.canSend() && (sealedCount < len(frames) || s.isReplyDue) && !batch.isFull() {
 		datagram, frameCount := s.sealDatagram(batch.getBuffer(), t.nodeID, frames[sealedCount:])
 		batch.addDatagram(datagram, p, now)
+		t.sender.sentCounts[getSealedKind(frames[sealedCount:][:frameCount])]++
 		sealedCount += frameCount
 	}
 	return sealedCount
