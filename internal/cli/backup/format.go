@@ -3,15 +3,13 @@ package backup
 
 import (
 	"bufio"
-	"bytes"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/cli/frames"
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
@@ -23,7 +21,7 @@ const (
 	salvagedFormatVersion = 2
 	// maxFrameSize leaves room for the largest entry, which is added to a frame below targetFrameSize.
 	targetFrameSize = 1 << 20
-	maxFrameSize    = 4 << 20
+	maxFrameSize    = frames.MaxSize
 )
 
 // The first byte of a frame.
@@ -56,11 +54,8 @@ func (summary *Summary) countEntry(entry entrycodec.Entry) {
 	summary.ByteCount += int64(len(entry.Key) + len(entry.Value))
 }
 
-// writer follows each frame with the SHA-256 hash of the frames so far. That detects a damaged, missing or
-// reordered frame before its content is used.
 type writer struct {
-	output  io.Writer
-	digest  hash.Hash
+	output  *frames.Writer
 	frame   []byte
 	summary Summary
 }
@@ -70,8 +65,8 @@ func newWriter(output io.Writer) (*writer, error) {
 }
 
 func newVersionedWriter(output io.Writer, version byte) (*writer, error) {
-	_, err := output.Write(append([]byte(magic), version))
-	return &writer{output: output, digest: sha256.New(), frame: []byte{entriesFrame}}, err
+	framed, err := frames.NewWriter(output, append([]byte(magic), version))
+	return &writer{output: framed, frame: []byte{entriesFrame}}, err
 }
 
 func (w *writer) addEntries(entries []entrycodec.Entry) error {
@@ -87,15 +82,7 @@ func (w *writer) addEntries(entries []entrycodec.Entry) error {
 	return nil
 }
 
-func (w *writer) writeFrame(frame []byte) error {
-	_, err := w.output.Write(append(entrycodec.AppendField(nil, frame), addToDigest(w.digest, frame)...))
-	return err
-}
-
-func addToDigest(digest hash.Hash, frame []byte) []byte {
-	_, _ = digest.Write(frame) // A hash never fails.
-	return digest.Sum(nil)
-}
+func (w *writer) writeFrame(frame []byte) error { return w.output.WriteFrame(frame) }
 
 func (w *writer) finish() error {
 	document, err := json.Marshal(w.summary)
@@ -123,7 +110,13 @@ func isTruncation(err error) bool {
 
 // Read passes every entry of a backup to visit. The file is complete and intact only if Read returns no error.
 func Read(file io.Reader, visit func(entrycodec.Entry) error) (Summary, error) {
-	input, digest := bufio.NewReader(file), sha256.New()
+	return ReadWithOffsets(file, func(entry entrycodec.Entry, _ []byte, _ int64) error { return visit(entry) })
+}
+
+// ReadWithOffsets is Read, and also passes each entry's encoding and its offset in the file.
+func ReadWithOffsets(file io.Reader, visit func(entry entrycodec.Entry, encoded []byte, offset int64) error) (Summary, error) {
+	input := bufio.NewReader(file)
+	framed := frames.NewReader(input, len(magic)+1)
 	version, err := readHeader(input)
 	if err != nil {
 		return Summary{}, err
@@ -136,7 +129,7 @@ func Read(file io.Reader, visit func(entrycodec.Entry) error) (Summary, error) {
 		counted.Salvage = new(SalvageReport)
 	}
 	for frameNumber := 1; ; frameNumber++ {
-		frame, err := readFrame(input, digest)
+		frame, frameOffset, err := readFrame(framed)
 		if err != nil {
 			return Summary{}, fmt.Errorf("frame %d, after %d keys: %w", frameNumber, counted.KeyCount, err)
 		}
@@ -153,34 +146,24 @@ func Read(file io.Reader, visit func(entrycodec.Entry) error) (Summary, error) {
 		}
 		for rest := frame[1:]; len(rest) > 0; {
 			var entry entrycodec.Entry
+			start := len(frame) - len(rest)
 			if entry, rest, err = entrycodec.Cut(rest); err != nil {
 				return Summary{}, fmt.Errorf("frame %d: %w", frameNumber, err)
 			}
 			counted.countEntry(entry)
-			if err := visit(entry); err != nil {
+			if err := visit(entry, frame[start:len(frame)-len(rest)], frameOffset+int64(start)); err != nil {
 				return Summary{}, err
 			}
 		}
 	}
 }
 
-func readFrame(input *bufio.Reader, digest hash.Hash) ([]byte, error) {
-	checksum := make([]byte, sha256.Size)
-	frame, err := entrycodec.ReadField(input, maxFrameSize)
-	if err == nil {
-		_, err = io.ReadFull(input, checksum)
+func readFrame(input *frames.Reader) (frame []byte, offset int64, err error) {
+	frame, offset, err = input.ReadFrame()
+	if err == nil && (len(frame) == 0 || frame[0] != entriesFrame && frame[0] != summaryFrame && frame[0] != lossesFrame) {
+		err = errors.New("the frame type is unknown")
 	}
-	switch {
-	case isTruncation(err):
-		return nil, errors.New("the backup is truncated")
-	case err != nil:
-		return nil, fmt.Errorf("the backup is damaged or unreadable: %w", err)
-	case !bytes.Equal(checksum, addToDigest(digest, frame)):
-		return nil, errors.New("the backup is damaged: the checksum does not match")
-	case len(frame) == 0 || frame[0] != entriesFrame && frame[0] != summaryFrame && frame[0] != lossesFrame:
-		return nil, errors.New("the frame type is unknown")
-	}
-	return frame, nil
+	return frame, offset, err
 }
 
 func readSummary(document []byte, counted Summary, input *bufio.Reader) (Summary, error) {

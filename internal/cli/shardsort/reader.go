@@ -16,7 +16,7 @@ const (
 	maxBufferSize = 256 << 10
 )
 
-// Reader returns one shard's entries in key order, and only the last one of a repeated key.
+// Reader returns one shard's entries in key order, and only the last one of a repeated key, unless Delete followed it.
 type Reader struct{ cursors cursorHeap }
 
 // cursor has read the key of a segment's next entry. Its value stays in the file, since it may be large.
@@ -59,13 +59,17 @@ func (reader *Reader) ReadEntry() (entry entrycodec.Entry, addedCount int, err e
 	for len(reader.cursors) > 0 && (addedCount == 0 || reader.cursors[0].key == entry.Key) {
 		least, _ := heap.Pop(&reader.cursors).(*cursor)
 		entry.Key = least.key
+		head, _ := least.input.Peek(len(deletionMarker)) // ReadField reports a missing length.
+		isDeletion := string(head) == deletionMarker
 		if entry.Value, err = entrycodec.ReadField(least.input, entrycodec.MaxValueSize); err != nil {
 			return entry, 0, fmt.Errorf("read the sort file: %w", err)
 		}
 		if err := reader.pushCursor(least); err != nil {
 			return entry, 0, err
 		}
-		addedCount++
+		if addedCount++; isDeletion {
+			entry, addedCount = entrycodec.Entry{}, 0
+		}
 	}
 	return entry, addedCount, nil
 }

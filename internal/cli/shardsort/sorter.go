@@ -76,13 +76,29 @@ func (sorter *Sorter) Close() {
 
 // Add copies a valid entry of a shard from 1 to ShardCount. It replaces an earlier entry with the same key.
 func (sorter *Sorter) Add(shard int, entry entrycodec.Entry) error {
+	return sorter.addItem(shard, entry, false)
+}
+
+// Delete removes the earlier entries with key.
+func (sorter *Sorter) Delete(shard int, key string) error {
+	return sorter.addItem(shard, entrycodec.Entry{Key: key}, true)
+}
+
+// A deletion has deletionMarker instead of a value. It decodes as the length zero, which AppendField never pads like that.
+const deletionMarker = "\x80\x00"
+
+func (sorter *Sorter) addItem(shard int, entry entrycodec.Entry, isDeletion bool) error {
 	if len(sorter.data)+entry.GetSize()+len(sorter.items)*itemMemorySize > sorter.config.MemorySize {
 		if err := sorter.writeRun(); err != nil {
 			return err
 		}
 	}
 	offset := len(sorter.data)
-	sorter.data = entrycodec.Append(sorter.data, entry)
+	if sorter.data = entrycodec.AppendField(sorter.data, entry.Key); isDeletion {
+		sorter.data = append(sorter.data, deletionMarker...)
+	} else {
+		sorter.data = entrycodec.AppendField(sorter.data, entry.Value)
+	}
 	sorter.items = append(sorter.items, item{offset: offset, shard: uint32(shard), size: uint32(len(sorter.data) - offset)})
 	sorter.entryCount++
 	return nil
@@ -95,7 +111,7 @@ func (sorter *Sorter) Finish() error {
 	return err
 }
 
-// GetEntryCount returns the number of calls of Add.
+// GetEntryCount returns the number of calls of Add and Delete.
 func (sorter *Sorter) GetEntryCount() int64 { return sorter.entryCount }
 
 // GetDigest identifies the sequence of added entries, after Finish. It does not depend on MemorySize.

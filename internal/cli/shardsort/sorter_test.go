@@ -55,3 +55,30 @@ func TestEveryMemorySizeSortsAndKeepsLastEntry(t *testing.T) {
 		t.Errorf("expected one digest for the same input, got %v", digests)
 	}
 }
+
+func TestDeleteRemovesOnlyEarlierEntries(t *testing.T) {
+	for _, memorySize := range []int{1, 500, 1 << 20} {
+		sorter, err := New(Config{ShardCount: 1, MemorySize: memorySize, TemporaryDirectory: t.TempDir()})
+		requireNoError(t, err)
+		defer sorter.Close()
+		expected, random := map[string]string{}, rand.New(rand.NewPCG(1, 1))
+		for range 1000 {
+			if key := strconv.Itoa(random.IntN(200)); random.IntN(2) == 0 {
+				delete(expected, key)
+				requireNoError(t, sorter.Delete(1, key))
+			} else {
+				// The lengths 0 and 128 are the nearest to the encoding of a deletion.
+				expected[key] = string(make([]byte, []int{0, 1, 128}[random.IntN(3)]))
+				requireNoError(t, sorter.Add(1, entrycodec.Entry{Key: key, Value: []byte(expected[key])}))
+			}
+		}
+		requireNoError(t, sorter.Finish())
+		reader, err := sorter.NewReader(1, 1)
+		requireNoError(t, err)
+		for _, key := range append(slices.Sorted(maps.Keys(expected)), "") {
+			if entry, _, err := reader.ReadEntry(); err != nil || entry.Key != key || string(entry.Value) != expected[key] {
+				t.Fatalf("memory size %d: expected %q=%q, got %q and error %v", memorySize, key, expected[key], entry, err)
+			}
+		}
+	}
+}
