@@ -146,17 +146,24 @@ type costRun struct {
 	apps               []readerApp
 }
 
-func startCostRun(t *testing.T) *costRun {
-	modelledCount := cmp.Or(*costModelledCount, *costNodeCount)
-	r := &costRun{zipf: keyspace.NewZipf(*costKeyCount, 0.99), modelledShardCount: placement.GetShardCount(modelledCount)}
-	r.contents = make([]rankedContent, r.modelledShardCount**costNodeCount/modelledCount)
-	storedCount := min(*costKeyCount/r.modelledShardCount, *costStoredCount)
+// costProfile has the values of the flags with similar names.
+type costProfile struct {
+	nodeCount, modelledNodeCount, keyCount, storedKeyCount int
+	roundTrip                                              time.Duration
+	seed                                                   uint64
+}
+
+func startCostRun(t *testing.T, profile costProfile) *costRun {
+	modelledCount := cmp.Or(profile.modelledNodeCount, profile.nodeCount)
+	r := &costRun{zipf: keyspace.NewZipf(profile.keyCount, 0.99), modelledShardCount: placement.GetShardCount(modelledCount)}
+	r.contents = make([]rankedContent, r.modelledShardCount*profile.nodeCount/modelledCount)
+	storedCount := min(profile.keyCount/r.modelledShardCount, profile.storedKeyCount)
 	for key := range history.KeyIndex(storedCount * len(r.contents) * 21 / 20) {
 		content := &r.contents[wire.GetShard(sim.GetKeyName(firstScaleKey+key), len(r.contents))-1]
 		*content = append(*content, firstScaleKey+key)
 	}
 	config := sim.Config{
-		Seed: *profileSeedFlag, NodeCount: *costNodeCount, ShardCount: len(r.contents), CacheSize: 16 << 20,
+		Seed: profile.seed, NodeCount: profile.nodeCount, ShardCount: len(r.contents), CacheSize: 16 << 20,
 		Settings: wire.Settings{EpochDuration: time.Minute, RelocationPeriod: 24 * time.Hour},
 	}
 	config.Tuning.GroupSize = placement.GetGroupSize(modelledCount, r.modelledShardCount)
@@ -164,7 +171,7 @@ func startCostRun(t *testing.T) *costRun {
 		return r.buildRecords(t, genesis, config.Tuning.GroupSize)
 	}
 	r.fixture = &fixture{t: t, Cluster: sim.NewCluster(config)}
-	r.MaxEventCount, r.Network.Conditions.Latency = math.MaxInt, simenv.Latency{Min: *costRoundTrip / 4, Max: *costRoundTrip * 3 / 4}
+	r.MaxEventCount, r.Network.Conditions.Latency = math.MaxInt, simenv.Latency{Min: profile.roundTrip / 4, Max: profile.roundTrip * 3 / 4}
 	r.RunFor(15 * time.Second)
 	r.limitCapacity()
 	r.apps = r.createReaderApps()
@@ -267,7 +274,7 @@ func TestMeasureDatagrams(t *testing.T) {
 		t.Skip("-cost.nodes is not set")
 	}
 	const downtime = 10 * time.Second
-	r := startCostRun(t)
+	r := startCostRun(t, costProfile{*costNodeCount, *costModelledCount, *costKeyCount, *costStoredCount, *costRoundTrip, *profileSeedFlag})
 	nodes := r.ListNodes()
 	r.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
 	blocked, healthy := nodes[:len(nodes)/10], nodes[len(nodes)/10:]

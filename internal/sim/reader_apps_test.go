@@ -43,7 +43,12 @@ type appRead struct {
 	key string
 	// onAttempt, unless nil, returns the function that receives the attempt's outcome, also after the read has ended.
 	onAttempt func(wire.NodeID) func(api.ReadResult, error)
+	// frontend, unless nil, carries the attempts.
+	frontend *hostFrontend
 }
+
+// readFunction is an attempt, which runs on the event loop of a node.
+type readFunction = func(operations api.Operations, done func(api.ReadResult, error))
 
 func (f *fixture) startAppRead(app *readerApp, key history.KeyIndex, done func(time.Duration)) {
 	f.sendAppRead(app, appRead{key: sim.GetKeyName(key)}, done)
@@ -77,7 +82,7 @@ func (f *fixture) sendAppRead(app *readerApp, read appRead, done func(time.Durat
 				}
 				operations.Read(api.ReadRequest{Key: read.key, Origin: api.Origin{Client: app.address, IsRepeat: kind != hedging.FirstAttempt}}, done)
 			}
-			sim.StartCall(f.Cluster, wire.NodeID(node), sendRead, func(result api.ReadResult, err error) {
+			handleResponse := func(result api.ReadResult, err error) {
 				recordOutcome(result, err)
 				switch {
 				case isDone:
@@ -86,6 +91,9 @@ func (f *fixture) sendAppRead(app *readerApp, read appRead, done func(time.Durat
 					finish()
 				case errors.Is(err, errHedgeDeclined):
 					call.RecordDecline(index, f.Now())
+				case errors.Is(err, errClusterOverloaded):
+					call.RecordClusterOverload(index, f.Now(), time.Second)
+					startAttempts()
 				case errors.Is(err, api.ErrOverloaded):
 					call.RecordRefusal(index, f.Now(), time.Second)
 					startAttempts()
@@ -96,7 +104,12 @@ func (f *fixture) sendAppRead(app *readerApp, read appRead, done func(time.Durat
 					call.RecordError(index, f.Now(), 0)
 					startAttempts()
 				}
-			})
+			}
+			if read.frontend == nil {
+				sim.StartCall(f.Cluster, wire.NodeID(node), sendRead, handleResponse)
+			} else {
+				read.frontend.sendAttempt(app, wire.NodeID(node), kind, &isDone, sendRead, handleResponse)
+			}
 		}
 	}
 	handleTimer = func() {

@@ -220,6 +220,9 @@ type Counters struct {
 	// because peers answer slowly or not at all.
 	BudgetRefusals     uint64
 	CongestionRefusals uint64
+	// ListenerRefusals counts the reads above the node's read limit, and DeclinedHedges the clients' early hedges that it declined.
+	ListenerRefusals uint64
+	DeclinedHedges   uint64
 	// SlowReads counts the clients' reads that took 500 ms or found their shard unavailable, by their longest wait.
 	SlowReads [wire.WaitCauseCount]uint64 `json:"-"`
 }

@@ -9,5 +9,9 @@ const maxHedgeQueueDelay = 10 * time.Millisecond
 func (c *Coordinator) ShouldDeclineHedge() bool {
 	// The check sends the pings that keep the delay current.
 	c.endpoint.CheckCongestion()
-	return c.endpoint.GetCommonQueueDelay() > maxHedgeQueueDelay
+	if c.endpoint.GetCommonQueueDelay() <= maxHedgeQueueDelay {
+		return false
+	}
+	c.endpoint.Counters.DeclinedHedges++
+	return true
 }

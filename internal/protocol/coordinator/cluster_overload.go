@@ -112,6 +112,7 @@ func (d *overloadDetector) startSurvey() {
 
 // CheckClusterOverload implements api.Operations.
 func (c *Coordinator) CheckClusterOverload(newRefusalCount int) bool {
+	c.endpoint.Counters.ListenerRefusals += uint64(newRefusalCount)
 	c.overload.recordRefusals(newRefusalCount)
 	var addedLatency time.Duration
 	if c.endpoint.Clock.Now() < c.overload.confirmedUntil {

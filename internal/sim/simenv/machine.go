@@ -17,6 +17,8 @@ type Machine struct {
 	Disk *Disk
 	// Site is the machine's physical location, as an index of Network.RoundTrips.
 	Site int
+	// Host is nil for all machines of a world, or for none.
+	Host *Host
 	// ClockOffset is the error of the wall clock.
 	ClockOffset time.Duration
 	// BatchLatency is the time that a batch occupies the process. Events that arrive meanwhile form the

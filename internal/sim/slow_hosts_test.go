@@ -1,0 +1,184 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/lab/slowdown"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
+)
+
+// hostProfile describes a cluster on slow virtual machines, whose shards have the groups and the load of full-scale.yaml.
+type hostProfile struct {
+	nodeCount, nodesPerHost int
+	// packetRate is the limit of a host, divided by nodesPerHost.
+	packetRate    float64
+	maxQueueDelay time.Duration
+	// A third of the hosts have slowPauses, and the others have pauses.
+	pauses, slowPauses slowdown.Slowdown
+	// readFactor multiplies the rate of reads during the attack.
+	readFactor    float64
+	attackSeconds int
+	isFlood       bool
+}
+
+var flagHostProfile hostProfile
+
+func init() {
+	p := &flagHostProfile
+	flag.IntVar(&p.nodeCount, "hosts.nodes", 0, "run TestMeasureSlowHosts with this node count")
+	flag.IntVar(&p.nodesPerHost, "hosts.nodes-per-host", 8, "the nodes that share a packet queue")
+	flag.Float64Var(&p.packetRate, "hosts.packet-rate", 1600, "the packets a second of a host, for each of its nodes")
+	flag.DurationVar(&p.maxQueueDelay, "hosts.queue", 500*time.Millisecond, "the wait above which a host drops packets")
+	flag.Float64Var(&p.pauses.PausedShare, "hosts.paused", 0.1, "the share of the time for which most hosts are paused")
+	flag.DurationVar(&p.pauses.MaxPause, "hosts.pause", 30*time.Millisecond, "their longest pause")
+	flag.Float64Var(&p.slowPauses.PausedShare, "hosts.slow-paused", 0.3, "the share of the time for which a third of the hosts are paused")
+	flag.DurationVar(&p.slowPauses.MaxPause, "hosts.slow-pause", 100*time.Millisecond, "their longest pause")
+	flag.Float64Var(&p.readFactor, "hosts.read-factor", 1, "the factor of the read rate during the attack")
+	flag.IntVar(&p.attackSeconds, "hosts.seconds", 20, "the virtual duration of the attack")
+	flag.BoolVar(&p.isFlood, "hosts.flood", false, "flood the attacked nodes instead of blocking them")
+}
+
+type hostRun struct {
+	*costRun
+	profile  hostProfile
+	hosts    []*simenv.Host
+	frontend *hostFrontend
+	readRate float64
+	// reads has the latencies of the reads that have ended in the current phase.
+	reads appLoad
+}
+
+func startHostRun(t *testing.T, profile hostProfile, seed uint64) *hostRun {
+	r := &hostRun{profile: profile, readRate: designReadsPerNode, costRun: startCostRun(t, costProfile{
+		nodeCount: profile.nodeCount, modelledNodeCount: 4096, keyCount: 200_000_000, storedKeyCount: 200_000, roundTrip: 2 * time.Millisecond, seed: seed,
+	})}
+	r.frontend = newHostFrontend(r.fixture)
+	for nodes := range slices.Chunk(r.ListNodes(), profile.nodesPerHost) {
+		host, pauses := r.NewHost(math.Inf(1), profile.maxQueueDelay), profile.pauses
+		if r.hosts = append(r.hosts, host); len(r.hosts)%3 == 0 {
+			pauses = profile.slowPauses
+		}
+		for _, node := range nodes {
+			r.GetMachine(node).Host = host
+		}
+		if pauses.PausedShare > 0 {
+			r.scheduleHostPause(host, nodes, pauses)
+		}
+	}
+	r.startRead()
+	// The limit applies once the caches and the estimates are warm, as after a ramp of the load.
+	r.RunFor(4 * time.Second)
+	for _, host := range r.hosts {
+		host.PacketRate = profile.packetRate * float64(profile.nodesPerHost)
+	}
+	return r
+}
+
+func (r *hostRun) scheduleHostPause(host *simenv.Host, nodes []wire.NodeID, pauses slowdown.Slowdown) {
+	runTime, pauseTime := pauses.DrawPause(r.Random)
+	r.Schedule(runTime, func() {
+		host.PauseQueue(pauseTime)
+		r.Pause(nodes...)
+		r.Schedule(pauseTime, func() {
+			r.Resume(nodes...)
+			r.scheduleHostPause(host, nodes, pauses)
+		})
+	})
+}
+
+func (r *hostRun) startRead() {
+	read := appRead{key: sim.GetKeyName(r.drawKey()), frontend: r.frontend}
+	r.sendAppRead(&r.apps[r.Random.IntN(len(r.apps))], read, func(latency time.Duration) { r.reads = append(r.reads, latency) })
+	r.Schedule(time.Duration(r.Random.ExpFloat64()/r.readRate/float64(r.Config.NodeCount)*float64(time.Second)), r.startRead)
+}
+
+// startFlood sends node 25 times its normal rate of reads, of distinct keys, until endAt.
+func (r *hostRun) startFlood(node wire.NodeID, endAt time.Duration) {
+	if r.Now() >= endAt {
+		return
+	}
+	request, host := api.ReadRequest{Key: sim.GetKeyName(r.drawKey()) + strconv.Itoa(r.Random.Int()), Origin: api.Origin{Client: math.MaxUint64}}, r.GetMachine(node).Host
+	host.PassPackets(requestPacketCount, func() {
+		r.frontend.serveRequest(node, func(operations api.Operations, done func(api.ReadResult, error)) { operations.Read(request, done) },
+			func(api.ReadResult, error) { host.PassPackets(1, func() {}) })
+	})
+	r.Schedule(time.Duration(r.Random.ExpFloat64()/floodFactor/designReadsPerNode*float64(time.Second)), func() { r.startFlood(node, endAt) })
+}
+
+// hostPhase is the outcome of the reads that ended in one period.
+type hostPhase struct {
+	reads appLoad
+	// packetRate counts the packets that a host is offered, for each of its nodes.
+	packetRate float64
+}
+
+func (r *hostRun) runPhase(name string, duration time.Duration) hostPhase {
+	for _, host := range r.hosts {
+		host.PacketCount, host.DroppedCount = 0, 0
+	}
+	r.reads = nil
+	r.frontend.resetCounts()
+	datagrams, electionCount := newDatagramCounter(r.fixture), r.GetCounters().Elections
+	r.RunFor(duration)
+	r.require(r.GetFailure() == nil, "the cluster failed: %v", r.GetFailure())
+	slices.Sort(r.reads)
+	packetCount, droppedCount, counts := 0, 0, r.frontend.counts
+	for _, host := range r.hosts {
+		packetCount, droppedCount = packetCount+host.PacketCount, droppedCount+host.DroppedCount
+	}
+	phase := hostPhase{r.reads, float64(packetCount) / duration.Seconds() / float64(r.Config.NodeCount)}
+	formatShare := func(count int) string { return fmt.Sprintf("%.2f", float64(count)/float64(len(r.reads))) }
+	r.t.Logf("%s: median %v, %v; %.0f packets/s, %.1f%% dropped; %d elections; a read: hedges %s, retries %s, connections %s, declines %s, refusals %s + %s, errors %s\n%s",
+		name, r.reads.getQuantile(0.5), r.reads, phase.packetRate, 100*float64(droppedCount)/float64(packetCount), r.GetCounters().Elections-electionCount,
+		formatShare(counts.byKind[hedging.EarlyHedge]), formatShare(counts.byKind[hedging.Retry]), formatShare(counts.connections), formatShare(counts.declines),
+		formatShare(counts.refusals), formatShare(counts.clusterRefusals), formatShare(counts.errors), datagrams.describeTotals(len(r.reads)))
+	return phase
+}
+
+// runAttack blocks or floods a tenth of the nodes, and crashes 2% in turn. It returns the phases before, during and after that.
+func (r *hostRun) runAttack() (normal hostPhase, attack []hostPhase, recovered hostPhase) {
+	const phaseDuration, downtime = 5 * time.Second, 10 * time.Second
+	nodes := r.ListNodes()
+	r.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	attacked, healthy := nodes[:len(nodes)/10], nodes[len(nodes)/10:]
+	r.startDesignWrites(healthy, r.drawKey)
+	r.RunFor(2 * time.Second)
+	normal = r.runPhase("normal", phaseDuration)
+	endAt := r.Now() + time.Duration(r.profile.attackSeconds)*time.Second
+	for position, node := range attacked {
+		if r.GetMachine(node).LossRate = 1; r.profile.isFlood {
+			r.GetMachine(node).LossRate = float64(position%2) * (0.4 + r.Random.Float64()/2)
+			r.startFlood(node, endAt)
+		}
+	}
+	for slot, slotCount := 0, max(1, len(nodes)/50); slot < slotCount; slot++ {
+		r.Schedule(downtime*time.Duration(slot)/time.Duration(slotCount), func() { r.startRollingCrashes(healthy, downtime, endAt) })
+	}
+	for r.readRate *= r.profile.readFactor; r.Now() < endAt; {
+		attack = append(attack, r.runPhase("attack", phaseDuration))
+	}
+	for _, node := range attacked {
+		r.GetMachine(node).LossRate = 0
+	}
+	r.readRate = designReadsPerNode
+	r.runPhase("recovery", phaseDuration)
+	return normal, attack, r.runPhase("recovered", phaseDuration)
+}
+
+// TestMeasureSlowHosts prints the figures of journal/retry-storm.md.
+func TestMeasureSlowHosts(t *testing.T) {
+	if flagHostProfile.nodeCount == 0 {
+		t.Skip("-hosts.nodes is not set")
+	}
+	startHostRun(t, flagHostProfile, *profileSeedFlag).runAttack()
+}
