@@ -46,7 +46,6 @@ func (endpoint *endpoint) encodeRequest(attempt *reply, httpRequest *fasthttp.Re
 	}
 	if request.writeID != "" {
 		header.Set(publicapi.WriteIDHeader, request.writeID)
-		header.Set(publicapi.WriteIDCopyHeader, request.writeID)
 	}
 	if request.method == fasthttp.MethodPut || request.method == fasthttp.MethodPost {
 		header.Set(publicapi.SizeHeader, strconv.Itoa(len(request.body)))

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -104,7 +105,7 @@ func (client *Client) write(ctx context.Context, key string, request *request, o
 		}
 		return WriteResult{Outcome: OutcomeFailed, WriteID: request.writeID}, err
 	}
-	request.target, request.needsToken = formatKeyTarget(key), true
+	request.target, request.needsToken = formatWriteTarget(key, request.writeID), true
 	call := client.startCall(ctx, request)
 	defer call.stop()
 
@@ -138,6 +139,12 @@ func (client *Client) write(ctx context.Context, key string, request *request, o
 	default:
 		return result, cause
 	}
+}
+
+// formatWriteTarget puts the write ID beside the key. If a proxy removed it from the headers and lost the response,
+// resolving it would report a saved write as failed.
+func formatWriteTarget(key, writeID string) string {
+	return publicapi.KeyValuePath + "?write_id=" + url.QueryEscape(writeID) + "&key=" + url.QueryEscape(key)
 }
 
 // confirmWrite repeats a write whose ID was resolved as saved. The caller may have used the ID for another
@@ -235,7 +242,7 @@ func (reply *reply) isResolvedConflict() bool {
 	return json.Unmarshal(reply.body, &response) == nil && response.IsConflict
 }
 
-var errOtherWriteID = errors.New("the node did not receive the write ID, so it cannot be resolved: a proxy has removed " + publicapi.WriteIDCopyHeader)
+var errOtherWriteID = errors.New("the node did not receive the write ID, so it cannot be resolved: a proxy has changed the parameter write_id")
 
 // hasOtherWriteID reports that a write attempt got an outcome without its ID, which a node repeats if it has received it.
 func (reply *reply) hasOtherWriteID() bool {

@@ -128,12 +128,12 @@ func TestConcurrentLargeWritesSpreadOutAndDoNotHedge(t *testing.T) {
 }
 
 func TestProxyRemovesWriteID(t *testing.T) {
-	for expected, removedHeaders := range map[Outcome][]string{
-		OutcomeSaved: {"Idempotency-Key"}, OutcomeUnknown: {"Idempotency-Key", "Shiftkv-Write-Id"},
-	} {
+	for expected, removesParameter := range map[Outcome]bool{OutcomeSaved: false, OutcomeUnknown: true} {
 		client := startProxiedClient(t, func(request *http.Request) {
-			for _, name := range removedHeaders {
-				request.Header.Del(name)
+			removeWriteIDHeaders(request)
+			if query := request.URL.Query(); removesParameter {
+				query.Del("write_id")
+				request.URL.RawQuery = query.Encode()
 			}
 		}, nil)
 		result, err := client.Put(t.Context(), "key", nil)
@@ -141,7 +141,30 @@ func TestProxyRemovesWriteID(t *testing.T) {
 			result, err = client.Resolve(t.Context(), "key", result.WriteID)
 		}
 		if result.Outcome != expected {
-			t.Errorf("without %q: got %+v and %v, expected %s", removedHeaders, result, err, expected)
+			t.Errorf("removesParameter=%t: got %+v and %v, expected %s", removesParameter, result, err, expected)
 		}
 	}
+}
+
+func TestProxyRemovesWriteIDHeadersAndLosesTheResponses(t *testing.T) {
+	client := startProxiedClient(t, removeWriteIDHeaders, func(response *http.Response) error {
+		if response.Request.Method == http.MethodPut {
+			response.StatusCode, response.Header, response.Body = http.StatusBadGateway, http.Header{}, http.NoBody
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	result, err := client.Put(ctx, "key", []byte("value"))
+	if result.Outcome == OutcomeUnknown {
+		result, err = client.Resolve(t.Context(), "key", result.WriteID)
+	}
+	if result.Outcome != OutcomeSaved {
+		t.Errorf("got %+v and %v, expected %s", result, err, OutcomeSaved)
+	}
+}
+
+func removeWriteIDHeaders(request *http.Request) {
+	request.Header.Del(publicapi.WriteIDHeader)
+	request.Header.Del(publicapi.WriteIDCopyHeader)
 }

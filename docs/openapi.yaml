@@ -639,7 +639,7 @@ components:
     IfMatch: {name: If-Match, in: header, schema: {type: string}, description: "* or up to 16 entity tags."}
     IfNoneMatch: {name: If-None-Match, in: header, schema: {type: string}, description: "* or up to 16 entity tags."}
     IdempotencyKey: {name: Idempotency-Key, in: header, schema: {$ref: "#/components/schemas/UUID"}, description: "The write ID, which all attempts of a write share."}
-    WriteID: {name: Shiftkv-Write-Id, in: header, schema: {$ref: "#/components/schemas/UUID"}, description: "Overrides Idempotency-Key."}
+    WriteID: {name: Shiftkv-Write-Id, in: header, schema: {$ref: "#/components/schemas/UUID"}, description: "Overrides Idempotency-Key. Behind a proxy that may remove both, start the query with write_id instead."}
     Prefix: {name: prefix, in: query, schema: {type: string}, description: "Is intersected with the token's prefix."}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1}, description: "A page has at most 1,000 keys."}
     Start: {name: start, in: query, schema: {type: string}, description: "From the previous page."}

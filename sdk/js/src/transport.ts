@@ -114,7 +114,7 @@ export class Transport {
     const abortRequest = () => controller.abort();
     this.closeListeners.add(abortRequest);
     try {
-      // A header would cost a read a CORS preflight, and a new URL would cost a write its cached one.
+      // A header would cost a read a CORS preflight, and a new URL would cost each attempt of a write another.
       const parameters = `request_id=${requestId}${kind === "first" ? "" : `&attempt=${kind}`}`;
       const target = request.kind === "read" ? prependParameter(request.target, parameters) : request.target;
       const response = await fetch(node + target, {

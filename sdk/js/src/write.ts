@@ -1,6 +1,14 @@
 import type { CompletedAttempt } from "./attempt.js";
 import { Call } from "./call.js";
-import { encodeKey, encodeValue, formatKeyTarget, formatVersion, parseJSONObject, parseVersion } from "./encoding.js";
+import {
+  encodeKey,
+  encodeValue,
+  formatKeyTarget,
+  formatVersion,
+  parseJSONObject,
+  parseVersion,
+  prependParameter,
+} from "./encoding.js";
 import { ShiftKVError, WriteError } from "./errors.js";
 import { getReplyError, isRejection } from "./reply.js";
 import type { Request, Transport } from "./transport.js";
@@ -10,8 +18,7 @@ import { checkWriteId, createWriteId } from "./write-id.js";
 // The last fifth of a write's timeout, but at most 2 s, is spent on resolving it.
 const RESOLVE_TIMEOUT_SHARE = 0.2;
 const MAX_RESOLVE_DURATION_MS = 2000;
-/** Overrides Idempotency-Key, which a proxy may remove or replace. */
-const WRITE_ID_HEADER = "Shiftkv-Write-Id";
+const WRITE_ID_HEADER = "Idempotency-Key";
 
 /** A `failed` result has no `error` if it is the answer to a resolve request, unless its precondition was false. */
 type Result =
@@ -160,7 +167,7 @@ function decodeResult({ request, reply }: CompletedAttempt): Result | undefined 
   const sentId = request.headers[WRITE_ID_HEADER];
   // A node repeats the ID that it has received with each outcome.
   if (sentId && fields.outcome && String(fields.write_id).toLowerCase() !== sentId.toLowerCase()) {
-    const message = `the node did not receive the write ID, so it cannot be resolved: a proxy has removed ${WRITE_ID_HEADER}`;
+    const message = "the node did not receive the write ID, so it cannot be resolved: a proxy has changed write_id";
     return { outcome: "unknown", error: new ShiftKVError("unexpected-response", message) };
   }
   const version = parseVersion(fields.version);
@@ -185,7 +192,7 @@ function decodeResult({ request, reply }: CompletedAttempt): Result | undefined 
 }
 
 function buildWriteRequest(key: Uint8Array, mutation: Mutation, writeId: string, options: WriteOptions): Request {
-  const headers: Record<string, string> = { "Idempotency-Key": writeId, [WRITE_ID_HEADER]: writeId };
+  const headers: Record<string, string> = { [WRITE_ID_HEADER]: writeId };
   if (options.ifVersion !== undefined) {
     headers["If-Match"] = `"${formatVersion(options.ifVersion)}"`;
   }
@@ -196,7 +203,9 @@ function buildWriteRequest(key: Uint8Array, mutation: Mutation, writeId: string,
   if (body) {
     headers["Shiftkv-Size"] = String(body.length);
   }
-  return { kind: "write", method: mutation.method, target: formatKeyTarget(key), headers, body };
+  // If a proxy removed the ID from the headers and lost the response, resolving it would call a saved write failed.
+  const target = prependParameter(formatKeyTarget(key), `write_id=${writeId}`);
+  return { kind: "write", method: mutation.method, target, headers, body };
 }
 
 function buildResolveRequest(key: Uint8Array, writeId: string): Request {

@@ -204,7 +204,7 @@ test("a write states its length and repeats its ID", async (t) => {
   const { client, requests, runUntilSettled } = createFakeNetwork(t, reportSaved);
   const { writeId } = await runUntilSettled(client.put("key", "é"));
   assert.deepEqual(
-    ["Shiftkv-Size", "Shiftkv-Write-Id"].map((name) => requests[0]!.headers.get(name)),
-    ["2", writeId],
+    [requests[0]!.headers.get("Shiftkv-Size"), requests[0]!.url.search],
+    ["2", `?write_id=${writeId}&key=key`],
   );
 });

@@ -177,6 +177,17 @@ class LostReplyTest(ClusterTestCase):
         wait_until(lambda: self.client.get(self.key), "the write")
         self.assertEqual(self.client.get(self.key), Item(b"value", self.client.resolve(self.key, error.write_id)))
 
+    def test_write_is_resolved_if_a_proxy_removes_the_id_headers_and_the_reply(self):
+        def remove_id_headers(exchange):
+            exchange.headers.pop("Idempotency-Key", None)
+            exchange.headers.pop("Shiftkv-Write-Id", None)
+            drop_reply(exchange)
+
+        client = self.create_client([self.start_proxy(remove_id_headers)], write_timeout=0.5)
+        error = self.expect_error(WriteUnknownError, "timeout", client.put, self.key, "value")
+        wait_until(lambda: self.client.get(self.key), "the write")
+        self.assertEqual(self.client.get(self.key), Item(b"value", self.client.resolve(self.key, error.write_id)))
+
     def test_delayed_request_has_no_effect_after_a_failure(self):
         exchanges = []
         client = self.create_client([self.start_proxy(exchanges.append)], write_timeout=0.5)
@@ -198,7 +209,7 @@ class LostReplyTest(ClusterTestCase):
     def test_outcome_of_another_write_id_is_unknown(self):
         def resend_with_other_id(exchange):
             exchange.forward_request()
-            exchange.headers["Shiftkv-Write-Id"] = create_write_id()
+            exchange.target = exchange.target.replace(exchange.headers["Idempotency-Key"], create_write_id())
             return exchange.forward_request()
 
         client = self.create_client([self.start_proxy(resend_with_other_id)])

@@ -132,7 +132,8 @@ class ProgramChecks:
             return {1: None, 3: stale_index}.get(len(exchanges), response)
 
         self.run_command(*self.format_publish_command("a"), urls=self.start_proxy(inject_faults))
-        self.assertEqual(exchanges[0].headers["Shiftkv-Write-Id"], exchanges[1].headers["Shiftkv-Write-Id"])
+        write_ids = [sent.headers.get("Shiftkv-Write-Id") or sent.headers["Idempotency-Key"] for sent in exchanges[:2]]
+        self.assertEqual(write_ids[0], write_ids[1])
         self.assertEqual(self.get_articles(), ["a"])
 
     def test_invalid_input_writes_nothing(self):

@@ -11,9 +11,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/listener"
 )
 
-// headerParameters matches the query parameters that replace headers, which would cost a browser a CORS preflight.
-// They lead the query, so that they are never an unencoded part of a key.
-var headerParameters = regexp.MustCompile(`^(?:request_id=([\w-]{1,64})(?:&|$))?(?:attempt=(hedge|retry)(?:&|$))?(?:known_version=(\d{1,20})(?:&|$))?`)
+// headerParameters matches the query parameters that replace headers, which would cost a browser a CORS preflight, and
+// which a proxy may remove. They lead the query, so that they are never an unencoded part of a key.
+var headerParameters = regexp.MustCompile(`^(?:request_id=([\w-]{1,64})(?:&|$))?(?:attempt=(hedge|retry)(?:&|$))?(?:known_version=(\d{1,20})(?:&|$))?(?:write_id=([^&]*)(?:&|$))?`)
 
 // routeBoundRequest refuses a request for another cluster.
 func (handler *Handler) routeBoundRequest(request *listener.Request) (operation string, result listener.Response) {
@@ -42,14 +42,14 @@ func moveParametersToHeaders(request *listener.Request) {
 	}
 	if match := headerParameters.FindSubmatch(query); len(match[0]) > 0 {
 		request.Target = slices.Concat(path, []byte("?"), query[len(match[0]):])
-		request.Headers = parameterHeaders{HeaderReader: request.Headers, requestID: match[1], attemptKind: match[2], knownVersion: match[3]}
+		request.Headers = parameterHeaders{HeaderReader: request.Headers, requestID: match[1], attemptKind: match[2], knownVersion: match[3], writeID: match[4]}
 	}
 }
 
 // parameterHeaders overrides headers with the values of headerParameters.
 type parameterHeaders struct {
 	listener.HeaderReader
-	requestID, attemptKind, knownVersion []byte
+	requestID, attemptKind, knownVersion, writeID []byte
 }
 
 func (headers parameterHeaders) GetHeader(name string) ([]byte, bool) {
@@ -58,6 +58,8 @@ func (headers parameterHeaders) GetHeader(name string) ([]byte, bool) {
 		return headers.requestID, true
 	case name == publicapi.AttemptHeader && headers.attemptKind != nil:
 		return headers.attemptKind, true
+	case name == publicapi.WriteIDCopyHeader && headers.writeID != nil:
+		return headers.writeID, true
 	case name == "If-None-Match" && headers.knownVersion != nil:
 		// The parameter counts as a further field, because dropping the header's condition could overwrite a key.
 		tags, _ := headers.HeaderReader.GetHeader(name)

@@ -93,7 +93,7 @@ function createJSONResponse(body: object, init?: ResponseInit): Response {
 }
 
 function addWriteId(response: Response, { headers }: SentRequest): Response {
-  const [body, writeId] = [outcomeBodies.get(response), headers.get("Shiftkv-Write-Id")];
+  const [body, writeId] = [outcomeBodies.get(response), headers.get("Idempotency-Key")];
   return body && writeId ? Response.json({ ...body, write_id: writeId }, response) : response;
 }
 

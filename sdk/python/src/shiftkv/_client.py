@@ -104,13 +104,10 @@ class Client:
         self, method: str, key: str | bytes, body: bytes | None, condition: dict[str, str], caller_id: str | None
     ) -> int:
         write_id = create_write_id() if caller_id is None else parse_write_id(caller_id)
-        headers = {
-            **self._format_authorization(),
-            **condition,
-            "Idempotency-Key": write_id,
-            "Shiftkv-Write-Id": write_id,
-        }
-        request = Request(method, format_key_target(key), headers, body)
+        headers = {**self._format_authorization(), **condition, "Idempotency-Key": write_id}
+        # If a proxy removed the ID from the headers and lost the response, `resolve` would call a saved write failed.
+        target = "/v1/kv?" + urlencode({"write_id": write_id, "key": encode_key(key)})
+        request = Request(method, target, headers, body)
         return self._wait_for_outcome(request, write_id)
 
     def _wait_for_outcome(self, request: Request, write_id: str) -> int:
@@ -144,7 +141,7 @@ def decode_outcome(reply: Reply, write_id: str) -> int | None:
     fields = parse_json_object(reply.body)
     outcome = fields.get("outcome")
     if outcome and fields.get("write_id") != write_id:
-        message = "a proxy has removed Shiftkv-Write-Id, so the write cannot be resolved: read the key"
+        message = "a proxy has changed the parameter write_id, so the write cannot be resolved: read the key"
         raise WriteUnknownError("unexpected-response", message, write_id)
     if outcome == "saved":
         return parse_integer(str(fields.get("version"))) or None
