@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/calltrace"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 )
 
@@ -17,12 +18,14 @@ const minAttemptDuration, maxAttemptDuration = 2 * time.Second, 15 * time.Second
 // call runs the attempts that its policy starts, and hands their replies to its owner, who decides which of them is
 // final. A losing attempt that was sent runs to its reply or its deadline, so its connection stays reusable.
 type call struct {
-	client   *Client
-	ctx      context.Context
-	class    *hedging.Class
-	deadline time.Time
-	timer    *time.Timer
-	replies  chan *reply
+	client              *Client
+	ctx                 context.Context
+	class               *hedging.Class
+	startedAt, deadline time.Time
+	// trace is nil unless ctx has one. client.mutex guards it.
+	trace   *calltrace.Trace
+	timer   *time.Timer
+	replies chan *reply
 	// wakeups ends the wait for timer.
 	wakeups chan struct{}
 	// stopped is closed when the owner has its result.
@@ -51,9 +54,10 @@ func (client *Client) startCall(ctx context.Context, request *request) *call {
 	if call.class = &client.reads; request.needsToken {
 		call.class, timeout, counter = &client.writes, defaultWriteTimeout, &client.counters.Writes
 	}
+	call.startedAt, call.trace = time.Now(), calltrace.GetTrace(ctx)
 	var hasDeadline bool
 	if call.deadline, hasDeadline = ctx.Deadline(); !hasDeadline {
-		call.deadline = time.Now().Add(timeout)
+		call.deadline = call.startedAt.Add(timeout)
 	}
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
@@ -81,6 +85,7 @@ func (call *call) replaceRequest(request *request) {
 	call.client.mutex.Lock()
 	defer call.client.mutex.Unlock()
 	if call.request != nil {
+		call.traceAttempts()
 		call.policy.Finish(call.client.getTime())
 	}
 	if call.request, call.attempts = nil, nil; request != nil {
@@ -123,7 +128,7 @@ func (call *call) awaitReply(until time.Time) *reply {
 
 func (call *call) acceptReply(reply *reply) *reply {
 	call.pendingCount--
-	reply.isAccepted = true
+	reply.isAccepted, reply.endedAt = true, time.Now()
 	return reply
 }
 
@@ -140,7 +145,7 @@ func (call *call) startDueAttempts() time.Duration {
 			client.counters.Retries++
 		}
 		attempt := call.addAttempt(client.getEndpoint(url), call.request)
-		attempt.kind = call.policy.GetKind(attempt.index)
+		attempt.kind, attempt.startedAt = call.policy.GetKind(attempt.index), client.createdAt.Add(now)
 		attempt.enableAbort()
 	}
 	call.isWithheld = len(call.attempts) == 0

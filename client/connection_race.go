@@ -5,6 +5,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/calltrace"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 )
 
@@ -27,11 +28,11 @@ type dialResult struct {
 }
 
 // openConnection returns a new connection for attempt, whose endpoint it may change from first.
-func (call *call) openConnection(first *endpoint, attempt *reply, timeout time.Duration) dialResult {
+func (call *call) openConnection(first *endpoint, attempt *reply, timeout time.Duration, cause calltrace.DialCause) dialResult {
 	race := &connectionRace{call: call, attempt: attempt, timeout: timeout, results: make(chan dialResult, 1+hedging.RacersPerCall), cancelDials: map[*endpoint]context.CancelFunc{}}
 	mutex := &call.client.mutex
 	mutex.Lock()
-	race.startDial(first)
+	race.startDial(first, cause)
 	mutex.Unlock()
 	timer := time.NewTimer(hedging.ConnectionRaceDelay)
 	defer timer.Stop()
@@ -59,13 +60,14 @@ func (race *connectionRace) startRacers() (count int) {
 	}
 	urls := call.policy.StartConnectionRace(client.getTime())
 	for _, url := range urls {
-		race.startDial(client.getEndpoint(url))
+		race.startDial(client.getEndpoint(url), calltrace.DialRace)
 	}
 	return len(urls)
 }
 
 // startDial needs client.mutex. A hedge gets another address of the name than the attempts that its call still waits for.
-func (race *connectionRace) startDial(endpoint *endpoint) {
+func (race *connectionRace) startDial(endpoint *endpoint, cause calltrace.DialCause) {
+	race.call.traceDial(cause)
 	ctx, cancel := context.WithTimeout(race.call.client.lifetime, race.timeout)
 	race.cancelDials[endpoint] = cancel
 	go func() {

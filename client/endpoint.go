@@ -64,6 +64,7 @@ func (endpoint *endpoint) exchangeRequest(call *call, reply *reply, connection n
 	defer fasthttp.ReleaseRequest(httpRequest)
 	defer fasthttp.ReleaseResponse(httpResponse)
 	endpoint.encodeRequest(reply, httpRequest)
+	reply.hasConnection.Store(true)
 	stopAbort := reply.closeOnAbort(connection)
 	err := connection.SetDeadline(startedAt.Add(timeout))
 	if err == nil {
@@ -74,14 +75,14 @@ func (endpoint *endpoint) exchangeRequest(call *call, reply *reply, connection n
 		endpoint.pending.removeAttempt(attempt, err == nil)
 	}
 	if !stopAbort() || err != nil || httpRequest.ConnectionClose() || httpResponse.ConnectionClose() || httpResponse.StatusCode() == fasthttp.StatusSwitchingProtocols {
-		_ = connection.Close()
+		endpoint.pool.discardConnection(connection)
 	} else {
 		endpoint.pool.releaseConnection(connection)
 	}
 	switch {
 	case err == nil:
 		err = endpoint.client.cluster.checkResponse(httpResponse)
-	case errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, fasthttp.ErrTimeout):
+	case isTimeout(err):
 		endpoint.pool.closeConnectionsIdleSince(startedAt)
 	case !errors.Is(err, errDuplicateDownload) && !reply.isAborted():
 		// If the node has restarted, each idle connection would waste one more attempt.
@@ -118,10 +119,11 @@ func (endpoint *endpoint) acquireConnection(call *call, attempt *reply, timeout 
 	if startedAt, isFound := endpoint.pending.findStalledStart(); isFound {
 		endpoint.pool.closeConnectionsIdleSince(startedAt)
 	}
-	if connection := endpoint.pool.takeConnection(); connection != nil {
+	connection, cause := endpoint.pool.takeConnection()
+	if connection != nil {
 		return dialResult{endpoint: endpoint, connection: connection}
 	}
-	opened := call.openConnection(endpoint, attempt, timeout)
+	opened := call.openConnection(endpoint, attempt, timeout, cause)
 	if opened.err != nil || !call.isStopped() {
 		return opened
 	}
@@ -131,6 +133,10 @@ func (endpoint *endpoint) acquireConnection(call *call, attempt *reply, timeout 
 		opened.endpoint.pool.releaseConnection(opened.connection)
 	}
 	return dialResult{err: errCallStopped}
+}
+
+func isTimeout(err error) bool {
+	return errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, fasthttp.ErrTimeout)
 }
 
 // isOverloadAlert reports whether a node has ended a handshake with publicapi.OverloadAlert. crypto/tls returns a received

@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"net"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/calltrace"
 )
 
 // idleTimeout is shorter than a node's, so that a request rarely meets a closing connection.
@@ -19,6 +22,8 @@ type connectionPool struct {
 	// timer is not nil while it is pending.
 	timer    *time.Timer
 	isClosed bool
+	// emptyCause describes the last removal of a connection.
+	emptyCause calltrace.DialCause
 }
 
 type idleConnection struct {
@@ -26,17 +31,25 @@ type idleConnection struct {
 	expiresAt time.Time
 }
 
-// takeConnection returns the most recently used connection, or nil.
-func (pool *connectionPool) takeConnection() net.Conn {
+// takeConnection returns the most recently used connection, or nil and the reason why there is none.
+func (pool *connectionPool) takeConnection() (net.Conn, calltrace.DialCause) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	count := len(pool.idle)
 	if count == 0 {
-		return nil
+		return nil, cmp.Or(pool.emptyCause, calltrace.DialNewNode)
 	}
 	connection := pool.idle[count-1].Conn
-	pool.idle = slices.Delete(pool.idle, count-1, count)
-	return connection
+	pool.idle, pool.emptyCause = slices.Delete(pool.idle, count-1, count), calltrace.DialAllBusy
+	return connection, ""
+}
+
+// discardConnection closes a connection that cannot carry another request.
+func (pool *connectionPool) discardConnection(connection net.Conn) {
+	_ = connection.Close()
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	pool.emptyCause = calltrace.DialAfterFailure
 }
 
 func (pool *connectionPool) releaseConnection(connection net.Conn) {
@@ -53,23 +66,26 @@ func (pool *connectionPool) releaseConnection(connection net.Conn) {
 	}
 }
 
-func (pool *connectionPool) closeExpiredConnections() { pool.closeConnections(time.Now()) }
+func (pool *connectionPool) closeExpiredConnections() {
+	pool.closeConnections(time.Now(), calltrace.DialAfterExpiry)
+}
 
 func (pool *connectionPool) closeIdleConnections() { pool.closeConnectionsIdleSince(time.Now()) }
 
 // closeConnectionsIdleSince follows an attempt that has had no response since startedAt: a NAT or firewall may
 // have dropped every earlier connection.
 func (pool *connectionPool) closeConnectionsIdleSince(startedAt time.Time) {
-	pool.closeConnections(startedAt.Add(idleTimeout))
+	pool.closeConnections(startedAt.Add(idleTimeout), calltrace.DialAfterFailure)
 }
 
-func (pool *connectionPool) closeConnections(latestExpiry time.Time) {
+func (pool *connectionPool) closeConnections(latestExpiry time.Time, cause calltrace.DialCause) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	pool.idle = slices.DeleteFunc(pool.idle, func(connection idleConnection) bool {
 		isExpired := !connection.expiresAt.After(latestExpiry)
 		if isExpired {
 			_ = connection.Close() // An idle connection has no data to lose.
+			pool.emptyCause = cause
 		}
 		return isExpired
 	})

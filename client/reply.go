@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/failover"
@@ -31,8 +32,10 @@ type reply struct {
 	// index counts the attempts of the request.
 	index int
 	kind  hedging.AttemptKind
-	// isAccepted belongs to the call's goroutine.
-	isAccepted bool
+	// isAccepted and the times belong to the call's goroutine.
+	isAccepted         bool
+	startedAt, endedAt time.Time
+	hasConnection      atomic.Bool
 	// upload is nil for a small body. abortUpload cancels it.
 	upload      context.Context
 	abortUpload context.CancelFunc

@@ -55,7 +55,7 @@ func MeasureOffset(ctx context.Context, server netip.AddrPort) (Measurement, err
 	var best Measurement
 	for range probeCount {
 		var measurement Measurement
-		if measurement, err = sendProbe(connection); err == nil && (best.RoundTrip == 0 || measurement.RoundTrip < best.RoundTrip) {
+		if measurement, err = sendProbe(connection, probeTimeout); err == nil && (best.RoundTrip == 0 || measurement.RoundTrip < best.RoundTrip) {
 			best = measurement
 		}
 	}
@@ -65,11 +65,21 @@ func MeasureOffset(ctx context.Context, server netip.AddrPort) (Measurement, err
 	return best, nil
 }
 
-func sendProbe(connection net.Conn) (Measurement, error) {
+// MeasureRoundTrip sends one probe to server.
+func MeasureRoundTrip(ctx context.Context, server netip.AddrPort, timeout time.Duration) (time.Duration, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, "udp", server.String())
+	if err != nil {
+		return 0, err
+	}
+	measurement, err := sendProbe(connection, timeout)
+	return measurement.RoundTrip, errors.Join(err, connection.Close())
+}
+
+func sendProbe(connection net.Conn, timeout time.Duration) (Measurement, error) {
 	probe, reply := make([]byte, packetSize), make([]byte, packetSize)
 	_, _ = rand.Read(probe[:nonceSize]) // It never returns an error.
 	sentAt := time.Now()
-	if err := connection.SetDeadline(sentAt.Add(probeTimeout)); err != nil {
+	if err := connection.SetDeadline(sentAt.Add(timeout)); err != nil {
 		return Measurement{}, err
 	}
 	if _, err := connection.Write(probe); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,7 +24,8 @@ type Pool struct {
 	dialer    *Dialer
 	idleLimit int
 	// nodes maps an address to its *nodePool.
-	nodes sync.Map
+	nodes       sync.Map
+	redialCount atomic.Int64
 }
 
 // NewPool returns an empty pool for a cluster of nodeCount nodes.
@@ -36,7 +38,7 @@ func NewPool(dialer *Dialer, nodeCount int) *Pool {
 func (p *Pool) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
 	stored, isFound := p.nodes.Load(address)
 	if !isFound {
-		stored, _ = p.nodes.LoadOrStore(address, &nodePool{dialer: p.dialer, idleLimit: p.idleLimit, address: address})
+		stored, _ = p.nodes.LoadOrStore(address, &nodePool{redialCount: &p.redialCount, dialer: p.dialer, idleLimit: p.idleLimit, address: address})
 	}
 	node := stored.(*nodePool)
 	// A client concludes from a completed dial that the node is reachable, so the dial needs a real connection.
@@ -48,6 +50,9 @@ func (p *Pool) DialContext(ctx context.Context, _, address string) (net.Conn, er
 	p.dialer.AttemptCount.Add(-1) // The first request counts the attempt.
 	return &virtualConnection{node: node}, nil
 }
+
+// TakeRedialCount returns the dials since its last call that found no idle connection.
+func (p *Pool) TakeRedialCount() int64 { return p.redialCount.Swap(0) }
 
 // Close closes the idle connections.
 func (p *Pool) Close() {
@@ -63,11 +68,12 @@ type idleConnection struct {
 
 // nodePool holds the idle connections to one node, oldest first.
 type nodePool struct {
-	dialer    *Dialer
-	idleLimit int
-	address   string
-	mutex     sync.Mutex
-	idle      []idleConnection
+	dialer      *Dialer
+	idleLimit   int
+	address     string
+	redialCount *atomic.Int64
+	mutex       sync.Mutex
+	idle        []idleConnection
 }
 
 func (n *nodePool) acquireConnection(ctx context.Context, deadline time.Time) (net.Conn, error) {
@@ -75,6 +81,7 @@ func (n *nodePool) acquireConnection(ctx context.Context, deadline time.Time) (n
 		n.dialer.AttemptCount.Add(1)
 		return connection, nil
 	}
+	n.redialCount.Add(1)
 	return n.dialer.DialNode(ctx, n.address, deadline)
 }
 

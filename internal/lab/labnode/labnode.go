@@ -19,6 +19,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
 	"github.com/jorvik-press/shiftkv/internal/lab/scheduling"
+	"github.com/jorvik-press/shiftkv/internal/lab/series"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
@@ -162,9 +163,11 @@ func takeSample(ctx context.Context, server *node.Node) (recording.Sample, error
 			ResidentBytes:  memory.VmRSS,
 		},
 		PeakBytes: memory.VmHWM,
+		Transport: series.Counts{},
 		Drops:     map[string]uint64{},
 		Datagrams: server.GetSentDatagramCounts(),
 	}
+	sample.Transport.AddFields("transport", traffic)
 	for cause, count := range traffic.Drops {
 		if count > 0 {
 			sample.Drops[transport.DropCause(cause).String()] = count

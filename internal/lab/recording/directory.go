@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/jorvik-press/shiftkv/internal/lab/report"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -18,12 +19,12 @@ func (d Directory) join(elements ...string) string {
 	return filepath.Join(string(d), filepath.Join(elements...))
 }
 
-const recordName, packedSampleName, logExcerptName = "run.json", "samples.bin.gz", "log-excerpt.txt"
+const recordName, packedSampleName, logExcerptName, seriesName = "run.json", "samples.bin.gz", "log-excerpt.txt", "series.jsonl"
 
 // These list the files of a directory from Split, and of one from Summarize.
 var (
 	PartitionFileNames = []string{recordName, Directory("").GetHistoryPath(0)}
-	SummaryFileNames   = []string{recordName, packedSampleName, logExcerptName}
+	SummaryFileNames   = []string{recordName, packedSampleName, logExcerptName, seriesName}
 )
 
 func (d Directory) getRecordPath() string { return d.join(recordName) }
@@ -63,7 +64,10 @@ func (d Directory) listNodeFiles(extension string) []string {
 
 // Reset removes the files of an earlier run, and no others, and creates the subdirectories.
 func (d Directory) Reset() error {
-	paths := append(d.ListHistoryPaths(), d.getRecordPath(), d.getPackedSamplePath(), d.GetSnapshotPath(), d.join("report.json"), d.join("report.html"))
+	paths := append(d.ListHistoryPaths(), d.getRecordPath(), d.getPackedSamplePath(), d.GetSnapshotPath(), d.join(seriesName))
+	for _, name := range report.FileNames {
+		paths = append(paths, d.join(name))
+	}
 	for _, extension := range []string{"log", "jsonl", "pprof"} {
 		paths = append(paths, d.listNodeFiles(extension)...)
 	}

@@ -47,6 +47,11 @@ func MergeDirectories(directories []Directory) (report.Input, error) {
 			return report.Input{}, err
 		}
 		counts[tornSampleCountName] += float64(tornCount)
+		machine, err := directory.readSeries()
+		if err != nil {
+			return report.Input{}, err
+		}
+		input.Series = append(input.Series, machine)
 	}
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		if counts[name] != 0 {

@@ -84,7 +84,8 @@ func (d Directory) Summarize(destination Directory) error {
 	}
 	writer := NewWriter(destination, record)
 	writer.AddCount(tornSampleCountName, tornCount)
-	return errors.Join(WriteFileAtomically(destination.getPackedSamplePath(), compressed.Bytes()), d.writeLogExcerpt(destination), writer.Save(record.SavedAt))
+	return errors.Join(WriteFileAtomically(destination.getPackedSamplePath(), compressed.Bytes()), d.writeLogExcerpt(destination),
+		d.copySteps(&record.Input, destination), writer.Save(record.SavedAt))
 }
 
 // writeLogExcerpt keeps the first lines of each node's log that report a problem, and those that report a slow read.

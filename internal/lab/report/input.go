@@ -82,8 +82,9 @@ type Input struct {
 	TargetedKeys   []history.KeyIndex `json:"targeted_keys,omitempty"`
 
 	// Samples holds about one sample a second for each node that is up, in any order.
-	Samples   []Sample       `json:"samples,omitempty"`
-	Datagrams DatagramCounts `json:"-"`
+	Samples   []Sample        `json:"samples,omitempty"`
+	Datagrams DatagramCounts  `json:"-"`
+	Series    []MachineSeries `json:"-"`
 
 	// Measurements and ExtraGates are additions of the scenario. An extra gate decides the verdict too.
 	Measurements []Measurement `json:"measurements,omitempty"`

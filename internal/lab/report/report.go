@@ -58,6 +58,8 @@ type Report struct {
 
 	Start    history.Time `json:"start"`
 	Timeline Timeline     `json:"timeline"`
+	// Series is too large for report.json, and has a file of its own.
+	Series []MachineSeries `json:"-"`
 }
 
 // IsPassed reports whether every gate held and the run was conclusive.

@@ -24,6 +24,7 @@ func FormatSummary(report Report) string {
 	}
 	text.WriteString(formatZones(&report))
 	text.WriteString(formatMisses(&report))
+	text.WriteString(report.formatMissCauses())
 	text.WriteString(formatDatagrams(report.Datagrams))
 	fmt.Fprintln(&text, report.Validity)
 	fmt.Fprintln(&text, strings.ToUpper(formatStatus(report.Status)))

@@ -2,6 +2,7 @@ package report
 
 import (
 	"bytes"
+	"compress/gzip"
 	_ "embed"
 	"encoding/base64"
 	"encoding/json"
@@ -14,9 +15,13 @@ import (
 )
 
 const (
-	jsonFileName = "report.json"
-	htmlFileName = "report.html"
+	jsonFileName                                = "report.json"
+	htmlFileName                                = "report.html"
+	textFileName, stepsFileName, seriesFileName = "report.txt", "report-steps.txt", "series.json.gz"
 )
+
+// FileNames lists the files of Write.
+var FileNames = []string{jsonFileName, htmlFileName, textFileName, stepsFileName, seriesFileName}
 
 //go:embed report.html.tmpl
 var pageSource string
@@ -29,15 +34,22 @@ var pageTemplate = template.Must(template.New(htmlFileName).Funcs(template.FuncM
 	"addLabel":     func(label string, value any) map[string]any { return map[string]any{"Label": label, "Value": value} },
 }).Parse(pageSource))
 
-// Write writes report.json and report.html to directory, which it creates if necessary. It attempts each
-// file even if the other fails.
+// Write writes the files of FileNames to directory, which it creates if necessary. It attempts each
+// file even if another fails.
 func Write(directory string, report Report) error {
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return fmt.Errorf("create the report directory: %w", err)
 	}
 	encoded, encodeErr := json.Marshal(report)
 	page, renderErr := renderPage(&report)
+	text := FormatSummary(report) + "\n" + report.formatSeries((report.countSteps()+maxRowCount-1)/maxRowCount) + report.formatMachines()
+	var compressed bytes.Buffer
+	compressor := gzip.NewWriter(&compressed)
+	compressErr := errors.Join(json.NewEncoder(compressor).Encode(report.Series), compressor.Close())
 	return errors.Join(
+		writeOutput(filepath.Join(directory, textFileName), []byte(text), nil),
+		writeOutput(filepath.Join(directory, stepsFileName), []byte(report.formatSeries(1)), nil),
+		writeOutput(filepath.Join(directory, seriesFileName), compressed.Bytes(), compressErr),
 		writeOutput(filepath.Join(directory, jsonFileName), append(encoded, '\n'), encodeErr),
 		writeOutput(filepath.Join(directory, htmlFileName), page, renderErr))
 }

@@ -152,24 +152,24 @@ func (r *runner) recordFault(fault report.Fault) (recordEnd func()) {
 	}
 }
 
-// startClockMeasurement makes machine 0 tell the time, and every other machine compare its clock with that.
+// startClockMeasurement makes every machine tell the time, and compare its clock with that of machine 0.
 func (r *runner) startClockMeasurement(ctx context.Context) error {
 	if !r.Topology.IsMultiMachine() {
 		return nil
 	}
-	server := r.Topology.ListMachineAddresses()[0]
+	addresses := r.Topology.ListMachineAddresses()
+	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addresses[r.Topology.MachineIndex]))
+	if err != nil {
+		return fmt.Errorf("listen on the address of machine %d: %w", r.Topology.MachineIndex, err)
+	}
+	r.addCleanup(connection.Close)
+	go clocksync.ServeTime(connection)
 	if r.Topology.MachineIndex == 0 {
-		connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(server))
-		if err != nil {
-			return fmt.Errorf("listen on the address of machine 0: %w", err)
-		}
-		r.addCleanup(connection.Close)
-		go clocksync.ServeTime(connection)
 		return nil
 	}
 	r.repeatInBackground(ctx, clockMeasurementInterval, func() {
 		// Machine 0 may be down. The merge fails a run that has no measurement at all.
-		if measurement, err := clocksync.MeasureOffset(ctx, server); err == nil {
+		if measurement, err := clocksync.MeasureOffset(ctx, addresses[0]); err == nil {
 			r.record.AccessRecord(func(record *recording.Record) {
 				record.ClockError = max(record.ClockError, measurement.GetMaxError())
 				record.ClockSampleCount++

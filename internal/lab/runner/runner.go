@@ -25,6 +25,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/provision"
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
+	"github.com/jorvik-press/shiftkv/internal/lab/series"
 	"github.com/jorvik-press/shiftkv/internal/lab/supervisor"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
@@ -79,6 +80,8 @@ type runner struct {
 	abortedAt atomic.Pointer[time.Time]
 	// scheduleStart is nil until the machines have agreed on it.
 	scheduleStart atomic.Pointer[time.Time]
+	// counter has the events of the current step that the runner itself observes.
+	counter series.Counter
 	// phaseEnd is the end of the latest phase.
 	phaseEnd time.Time
 	// background has the goroutines that end with the context of the phases.
@@ -122,7 +125,7 @@ func Run(parent context.Context, options Options) (err error) {
 	}()
 	for _, setUp := range []func(context.Context) error{
 		r.openRecord, r.startValidityMonitor, r.createCluster, r.configureClientTLS, r.openFirewall, r.startZoneDelays,
-		r.createGenerator, r.startClockMeasurement, r.waitForStart, r.startNodes, r.startScrapes,
+		r.createGenerator, r.startClockMeasurement, r.waitForStart, r.startNodes, r.startScrapes, r.startSeries,
 	} {
 		if err := setUp(ctx); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
@@ -233,6 +236,10 @@ func (r *runner) createGenerator(context.Context) error {
 	if r.Topology.LoadIndex < 0 {
 		return nil
 	}
+	var endpointMachines []int
+	for _, node := range r.Topology.Nodes {
+		endpointMachines = append(endpointMachines, node.MachineIndex)
+	}
 	var localEndpoints []string
 	for _, node := range r.localNodes {
 		localEndpoints = append(localEndpoints, node.GetPublicURL())
@@ -241,7 +248,7 @@ func (r *runner) createGenerator(context.Context) error {
 		Scenario: r.Scenario, Endpoints: r.Topology.GetPublicURLs(), Token: r.cluster.GetToken(), TLSConfig: r.clientTLS,
 		ClientAddresses: r.Topology.GetClientAddresses(), AttackerAddresses: r.Topology.GetAttackerAddresses(),
 		Index: r.Topology.LoadIndex, Count: r.Topology.LoadMachineCount, RestartCount: r.restartCount,
-		Recorder: r.recorder, WrittenKeys: writtenKeys, LocalEndpoints: localEndpoints,
+		Recorder: r.recorder, WrittenKeys: writtenKeys, LocalEndpoints: localEndpoints, EndpointMachines: endpointMachines,
 		ClusterID: fmt.Sprintf("%x", r.cluster.GetClusterID()),
 	})
 	if err == nil {

@@ -14,9 +14,11 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/contract/calltrace"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
+	"github.com/jorvik-press/shiftkv/internal/lab/series"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -35,7 +37,9 @@ type Config struct {
 	Endpoints []string
 	// LocalEndpoints are those of this machine, if it has nodes.
 	LocalEndpoints []string
-	Token          string
+	// EndpointMachines has the machine index of each of Endpoints. It may be nil.
+	EndpointMachines []int
+	Token            string
 	// TLSConfig is nil if the nodes serve plain HTTP.
 	TLSConfig *tls.Config
 	// Each connection comes from a random one of these addresses, or from the default if there are none.
@@ -59,6 +63,7 @@ type Generator struct {
 	readers []*readerApps
 	writers *writerClients
 	lag     lagHistogram
+	readLog *readLog
 	// scheduledReadCount counts the reads of the open loop that have started, without the apps' retries.
 	scheduledReadCount atomic.Int64
 	// These count the reads that have ended.
@@ -89,7 +94,7 @@ func NewGenerator(config Config) (*Generator, error) {
 	}
 	s := config.Scenario
 	g := &Generator{
-		config: config, workload: s.Workload, writers: writers,
+		config: config, workload: s.Workload, writers: writers, readLog: newReadLog(config),
 		keys:          keyspace.Keyspace{Seed: s.Seed, PreloadedCount: s.Keys.Count},
 		ranking:       keyspace.NewZipf(s.Keys.Count, s.Workload.ZipfExponent),
 		knownVersions: make([]atomic.Uint64, min(s.Keys.Count+1, knownVersionCount)),
@@ -148,6 +153,15 @@ func (g *Generator) GetReadAttemptCounts() (madeCount, preventedCount int64) {
 	return madeCount, preventedCount
 }
 
+// TakeStep returns the counts of the legitimate readers since its last call, and describes a few of their missed reads.
+func (g *Generator) TakeStep() (counts series.Counts, notes []string) {
+	counts, notes = g.readLog.counter.TakeCounts(), g.readLog.takeNotes()
+	for _, readers := range g.readers {
+		counts["dial.shared_pool"] += float64(readers.pool.TakeRedialCount())
+	}
+	return counts, notes
+}
+
 // GetScheduledReadCount returns the reads of the open loop that have started.
 func (g *Generator) GetScheduledReadCount() int64 { return g.scheduledReadCount.Load() }
 
@@ -178,7 +192,8 @@ func (g *Generator) readKey(ctx context.Context, reader zonedClient, key history
 		Kind: history.KindGet, Key: key, Phase: phase, ClientZone: reader.zone, Scheduled: timing.ToHistoryTime(scheduled), Call: timing.GetHistoryTime(),
 	}
 	g.lag.recordCall(&operation)
-	item, err := reader.Get(ctx, g.keys.GetName(key))
+	var trace calltrace.Trace
+	item, err := reader.Get(calltrace.WithTrace(ctx, &trace), g.keys.GetName(key))
 	operation.Return = timing.GetHistoryTime()
 	switch {
 	case err == nil:
@@ -191,6 +206,7 @@ func (g *Generator) readKey(ctx context.Context, reader zonedClient, key history
 		g.failedReadCount.Add(1)
 	}
 	g.readCount.Add(1)
+	g.readLog.recordRead(&operation, &trace)
 	g.config.Recorder.Record(operation)
 	if err == nil && key <= g.keys.GetHotKey() {
 		g.getKnownVersion(key).Store(item.Version)

@@ -1,5 +1,7 @@
 package hedging
 
+import "cmp"
+
 // AttemptKind tells a node why a client sends a read. Its values are those of the HTTP API.
 type AttemptKind string
 
@@ -10,3 +12,6 @@ const (
 	EarlyHedge   AttemptKind = "hedge"
 	Retry        AttemptKind = "retry"
 )
+
+// GetName returns "first" for a FirstAttempt, whose value is empty.
+func (k AttemptKind) GetName() string { return cmp.Or(string(k), "first") }

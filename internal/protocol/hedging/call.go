@@ -52,6 +52,7 @@ type Call struct {
 	isAnswered     bool
 	waiter         waiter
 	stallTicket    stallTicket
+	restraints     Restraints
 }
 
 type attempt struct {
@@ -87,12 +88,12 @@ func (c *Call) StartAttempt(now time.Duration) (node string, isDue bool) {
 		return "", false
 	}
 	c.advanceRound(now)
-	kind := c.getNextKind()
-	limiter, isSuspended := c.getLimiter(kind), kind == EarlyHedge && now < c.class.backoffUntil
-	if isSuspended || now < max(c.roundStartedAt, c.getProbeTime(now)) {
+	if !c.hasFreeAttempt && !c.isBehindSchedule() {
 		return "", false
 	}
-	if !c.hasFreeAttempt && (!c.isBehindSchedule() || !limiter.AllowsRepeat(now, 0)) {
+	kind := c.getNextKind()
+	if restraint := c.findRestraint(now, kind); restraint != 0 {
+		c.restraints |= restraint
 		return "", false
 	}
 	if node, isDue = c.selectNode(now); !isDue {
@@ -104,7 +105,7 @@ func (c *Call) StartAttempt(now time.Duration) (node string, isDue bool) {
 	c.class.waiters.removeWaiter(&c.waiter)
 	c.class.throttle.recordAttempt(now, c.getPendingCount() > 0, c.selector.random.Float64)
 	if !c.hasFreeAttempt {
-		limiter.RecordRepeat()
+		c.getLimiter(kind).RecordRepeat()
 	}
 	c.hasFreeAttempt = false
 	c.attempts = append(c.attempts, attempt{node: node, kind: kind, startedAt: now})
