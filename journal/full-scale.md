@@ -140,8 +140,17 @@ connection races. 512 nodes on 15 machines, whose tunnels are as busy, should be
 So as many datagrams as in the storm caused none here. **A busy tunnel alone is not the cause**, and I did not compare the versions. These runs used 66 core-hours, about 45 of them idle by mistake.
 The candidates that remain:
 
-- **Sessions.** At the full size, nodes dropped 0.16 datagrams for each client request because they did not know the session. Each restart makes 4,095 peers lose a message and repeat a handshake.
+- **Sessions.** At the full size, nodes dropped 0.16 datagrams for each client request because they did not know the session. After each restart, 4,095 peers repeat a handshake, which delays their message by two round trips.
   First contacts also last minutes at that size, and may explain part of the 39 packets. Handshakes were not counted.
 - **The listener's read limit,** whose target latency is below that of slow machines. [The model](bug-retry-storm-on-slow-machines.md) shows it, but the report does not count those refusals.
 - **Wider and later-declined hedges.** Commit `419e85dc` removes both, and the next commit restores them. It sends fewer datagrams in the simulator, and has no real run.
 - **The harness's pool,** which keeps two idle connections for each of 4,096 nodes, and so reconnects more than at any smaller size.
+
+## Fourth series: does the storm end?
+
+Neither 512 nor 1,024 real nodes showed the storm, and one machine cannot run more than 256. So these questions need 4,096 nodes, on machines of the same kind and density:
+
+1. Which datagrams make up the 39 packets of a read, and which kinds grow during the block?
+2. Do the changes that end the storm in the simulator end it on real machines, at the block's onset and after the kill of a machine?
+
+Both showed within the first minute of their fault. So a run can be a third as long as `full-scale.yaml`, with a quarter of its keys and no flood machines, at under half of the cost.
