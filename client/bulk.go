@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
@@ -28,8 +29,15 @@ const (
 type Sharding struct {
 	ClusterID  string
 	ShardCount int
-	// TokenPrefix is the key prefix to which the client's token is limited.
+	// TokenPrefix is the first key prefix to which the client's token is limited, or empty if it covers every key.
 	TokenPrefix string
+	// furtherPrefixes keeps Sharding comparable.
+	furtherPrefixes wire.PrefixList
+}
+
+// GetTokenPrefixes returns every key prefix of the client's token, in ascending order.
+func (sharding Sharding) GetTokenPrefixes() []string {
+	return append([]string{sharding.TokenPrefix}, sharding.furtherPrefixes.GetPrefixes()...)
 }
 
 // GetShard returns the shard of key, from 1 to ShardCount.
@@ -43,7 +51,11 @@ func (client *Client) GetSharding(ctx context.Context) (Sharding, error) {
 	err := client.sendQuery(ctx, http.MethodGet, publicapi.ShardsPath, nil, func(body []byte) bool {
 		return json.Unmarshal(body, &document) == nil && document.ShardCount > 0
 	})
-	return Sharding{ClusterID: document.ClusterID, ShardCount: document.ShardCount, TokenPrefix: string(document.TokenPrefix)}, err
+	sharding := Sharding{ClusterID: document.ClusterID, ShardCount: document.ShardCount, TokenPrefix: string(document.TokenPrefix)}
+	if len(document.TokenPrefixes) > 1 {
+		sharding.furtherPrefixes = wire.NewPrefixList(document.TokenPrefixes[1:])
+	}
+	return sharding, err
 }
 
 // ListShards returns every shard, in ascending order.

@@ -1004,6 +1004,7 @@ components:
         cluster_id: {$ref: "#/components/schemas/ClusterID"}
         shard_count: {type: integer}
         token_prefix_base64: {type: string, format: byte}
+        token_prefixes: {type: array, items: {type: string}}
     ShardVersion:
       type: object
       required: [version]

@@ -15,6 +15,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/jsonlines"
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 type importCommand struct {
@@ -127,7 +128,7 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 // sortLines checks every line, adds those of the cluster's part to sorter, and the entries of all parts to digest.
 // It then finishes sorter and rejected.
 func sortLines(input io.Reader, cluster bulk.Cluster, sorter *shardsort.Sorter, rejected *rejectedLines, digest *xxhash.Digest) error {
-	reader := jsonlines.NewReader(input)
+	reader, prefixes := jsonlines.NewReader(input), cluster.Sharding.GetTokenPrefixes()
 	var encoded []byte
 	for {
 		if err := reader.Advance(); errors.Is(err, io.EOF) {
@@ -136,8 +137,8 @@ func sortLines(input io.Reader, cluster bulk.Cluster, sorter *shardsort.Sorter, 
 			return err
 		}
 		entry, err := reader.ParseLine()
-		if prefix := cluster.Sharding.TokenPrefix; err == nil && !strings.HasPrefix(entry.Key, prefix) {
-			err = fmt.Errorf("the key %q is outside the token's prefix %q", entry.Key, prefix)
+		if err == nil && !wire.HasAnyPrefix(entry.Key, prefixes) {
+			err = fmt.Errorf("the key %q is outside the token's prefixes %q", entry.Key, prefixes)
 		}
 		if err == nil {
 			encoded = entrycodec.Append(encoded[:0], entry)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 	"syscall"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
@@ -28,9 +29,22 @@ type tokenCheckpoint struct {
 	ResumerIDs   []string
 }
 
+// computeInputDigest has a fixed input format, so that a checkpoint stays valid across releases.
+func computeInputDigest(specifications []adminapi.TokenSpecification) [sha256.Size]byte {
+	rows := make([]string, len(specifications))
+	for index, row := range specifications {
+		rows[index] = fmt.Sprintf(`adminapi.TokenSpecification{SHA256:"", Roles:%#v, Prefix:%#v, IsPrefixLiteral:%t, Holder:%#v, LifetimeMilliseconds:%d, RateLimit:%#v}`,
+			row.Roles, row.Prefix, row.IsPrefixLiteral, row.Holder, row.LifetimeMilliseconds, row.RateLimit)
+		if len(row.Prefixes) > 0 || row.IsCreateOnly {
+			rows[index] += fmt.Sprintf("%q %t", row.Prefixes, row.IsCreateOnly)
+		}
+	}
+	return sha256.Sum256([]byte("[]adminapi.TokenSpecification{" + strings.Join(rows, ", ") + "}"))
+}
+
 // loadTokenCheckpoint returns a checkpoint without secrets if path does not exist.
 func loadTokenCheckpoint(path string, specifications []adminapi.TokenSpecification) (checkpoint tokenCheckpoint, err error) {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%#v", specifications))
+	digest := computeInputDigest(specifications)
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return tokenCheckpoint{InputDigest: digest}, nil

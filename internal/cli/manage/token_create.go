@@ -47,13 +47,15 @@ func newTokenCreateCommand() *cobra.Command {
 		Long: `Create a token and print its secret, which is shown only once. It cannot have more rights than yours.
 
 With --file, create one token for each line of a CSV file, and print each as a line of JSON. The header
-names some of the columns holder, prefix, roles, expires and rate_limit. The flags fill in the rest.`,
+names some of the columns holder, prefix, roles, expires, rate_limit and create_only, and may repeat prefix.
+The flags fill in the rest.`,
 		Example: `  shiftkv token create --role write --prefix example.org/ --holder example.org --expires 90d
   shiftkv token create --role write --file newsrooms.csv --output tokens.jsonl`,
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&options.defaults.Roles, "role", nil, "write, admin, metrics or backup; repeat it for several")
-	flags.StringVar(&options.defaults.Prefix, "prefix", "", "limit the token to the keys that start with this; a final letter or digit gets a / after it")
+	prefixes := flags.StringArray("prefix", nil, "limit the token to the keys that start with this; repeat it for several; a final letter or digit gets a / after it")
+	flags.BoolVar(&options.defaults.IsCreateOnly, "create-only", false, "let the token store keys that are absent, but never overwrite or delete one")
 	flags.BoolVar(&options.defaults.IsPrefixLiteral, "literal-prefix", false, "add no / to the prefix, so that example.org also covers example.org.uk")
 	flags.StringVar(&options.defaults.Holder, "holder", "", "who receives the token (default: the holder of your token)")
 	flags.StringVar(&options.expires, "expires", "", "lifetime, such as 12h or 90d (default: unlimited)")
@@ -64,6 +66,7 @@ names some of the columns holder, prefix, roles, expires and rate_limit. The fla
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and list the tokens, but create none")
 	flags.BoolVar(&options.isJSON, "json", false, "print the token with its description, as JSON")
 	return setRunner(command, func(ctx context.Context, s *session, _ []string) error {
+		setPrefixes(&options.defaults, *prefixes)
 		if flags.Changed("expires") {
 			var err error
 			if options.defaults.LifetimeMilliseconds, err = parseLifetime(options.expires); err != nil {
@@ -72,6 +75,15 @@ names some of the columns holder, prefix, roles, expires and rate_limit. The fla
 		}
 		return s.runTokenCreate(ctx, options)
 	})
+}
+
+// setPrefixes replaces the prefixes of specification, unless prefixes is empty.
+func setPrefixes(specification *adminapi.TokenSpecification, prefixes []string) {
+	if len(prefixes) == 1 {
+		specification.Prefix, specification.Prefixes = prefixes[0], nil
+	} else if len(prefixes) > 1 {
+		specification.Prefix, specification.Prefixes = "", prefixes
+	}
 }
 
 func (options tokenCreateOptions) loadSpecifications() ([]adminapi.TokenSpecification, error) {
@@ -211,10 +223,25 @@ func printSpecifications(output io.Writer, specifications []adminapi.TokenSpecif
 	fmt.Fprintln(table, "HOLDER\tROLES\tPREFIX\tLIFETIME\tRATE LIMIT")
 	for _, token := range specifications {
 		lifetime := time.Duration(token.LifetimeMilliseconds) * time.Millisecond
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", formatText(token.Holder), strings.Join(token.Roles, ","), formatText(admin.GetEffectivePrefix(token)),
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", formatText(token.Holder), formatRoles(token.Roles, token.IsCreateOnly), formatPrefixes(admin.GetEffectivePrefixes(token)),
 			formatLimit(lifetime), formatLimit(token.RateLimit))
 	}
 	return table.Flush()
+}
+
+func formatRoles(roles []string, isCreateOnly bool) string {
+	if isCreateOnly {
+		return formatText(strings.Join(roles, ",")) + "(create-only)"
+	}
+	return formatText(strings.Join(roles, ","))
+}
+
+// formatPrefixes quotes several prefixes, because a prefix may contain any separator.
+func formatPrefixes(prefixes []string) string {
+	if len(prefixes) > 1 {
+		return fmt.Sprintf("%q", prefixes)
+	}
+	return formatText(strings.Join(prefixes, ""))
 }
 
 func formatLimit[Limit time.Duration | uint32](limit Limit) string {

@@ -18,18 +18,18 @@ func (s *session) checkNoDuplicates(ctx context.Context, specifications []admina
 	if err != nil {
 		return err
 	}
-	formatRights := func(holder, prefix string, roles []string, rateLimit uint32) string {
-		return fmt.Sprintf("%q %q %q %d", holder, prefix, slices.Compact(slices.Sorted(slices.Values(roles))), rateLimit)
+	formatRights := func(holder string, prefixes, roles []string, rateLimit uint32, isCreateOnly bool) string {
+		return fmt.Sprintf("%q %s %q %d %t", holder, formatPrefixes(prefixes), slices.Compact(slices.Sorted(slices.Values(roles))), rateLimit, isCreateOnly)
 	}
 	storedIDs := map[string][]string{}
 	for _, token := range list.Tokens {
-		if rights := formatRights(token.Holder, token.Prefix, token.Roles, token.RateLimit); token.ExpiresAt.IsZero() || token.ExpiresAt.After(time.Now()) {
+		if rights := formatRights(token.Holder, token.Prefixes, token.Roles, token.RateLimit, token.IsCreateOnly); token.ExpiresAt.IsZero() || token.ExpiresAt.After(time.Now()) {
 			storedIDs[rights] = append(storedIDs[rights], token.ID)
 		}
 	}
 	duplicateCount := 0
 	for index, row := range specifications {
-		if ids := storedIDs[formatRights(row.Holder, admin.GetEffectivePrefix(row), row.Roles, row.RateLimit)]; len(ids) > 0 {
+		if ids := storedIDs[formatRights(row.Holder, admin.GetEffectivePrefixes(row), row.Roles, row.RateLimit, row.IsCreateOnly)]; len(ids) > 0 {
 			duplicateCount++
 			s.reportf("Row %d (holder %q) has the token %s", index+1, row.Holder, strings.Join(ids, " "))
 		}

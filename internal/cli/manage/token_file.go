@@ -21,7 +21,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 )
 
-var tokenColumns = []string{"holder", "prefix", "roles", "expires", "rate_limit"}
+var tokenColumns = []string{"holder", "prefix", "roles", "expires", "rate_limit", "create_only"}
+
+var booleanFields = map[string]bool{"true": true, "yes": true, "1": true, "false": false, "no": false, "0": false}
 
 // parseLifetime accepts a Go duration, or a number of days such as 90d.
 func parseLifetime(text string) (milliseconds int64, _ error) {
@@ -90,7 +92,7 @@ func parseTokenHeader(fields []string) (columns []string, _ error) {
 		if column == "role" {
 			column = "roles"
 		}
-		if column != "" && (!slices.Contains(tokenColumns, column) || slices.Contains(columns, column)) {
+		if column != "" && (!slices.Contains(tokenColumns, column) || column != "prefix" && slices.Contains(columns, column)) {
 			return nil, fmt.Errorf("unknown or repeated column %.50q: the first line must be a header with some of %s", field, strings.Join(tokenColumns, ", "))
 		}
 		columns = append(columns, column)
@@ -102,6 +104,7 @@ func parseTokenRow(columns, fields []string, token adminapi.TokenSpecification) 
 	if slices.EqualFunc(columns, fields, strings.EqualFold) {
 		return token, errors.New("the header is repeated")
 	}
+	var prefixes []string
 	for index, field := range fields {
 		switch {
 		case field == "":
@@ -112,7 +115,12 @@ func parseTokenRow(columns, fields []string, token adminapi.TokenSpecification) 
 		case columns[index] == "holder":
 			token.Holder = field
 		case columns[index] == "prefix":
-			token.Prefix = field
+			prefixes = append(prefixes, field)
+		case columns[index] == "create_only":
+			var isValid bool
+			if token.IsCreateOnly, isValid = booleanFields[strings.ToLower(field)]; !isValid {
+				err = fmt.Errorf("invalid create_only %.50q: expected true or false", field)
+			}
 		case columns[index] == "roles":
 			token.Roles = strings.FieldsFunc(strings.ToLower(field), func(character rune) bool { return character == ',' || unicode.IsSpace(character) })
 		case columns[index] == "expires":
@@ -127,12 +135,12 @@ func parseTokenRow(columns, fields []string, token adminapi.TokenSpecification) 
 			return token, err
 		}
 	}
-	switch {
+	switch setPrefixes(&token, prefixes); {
 	case token.Holder == "":
 		return token, errors.New("the holder is empty")
 	case len(token.Roles) == 0:
 		return token, errors.New("the token has no role: add a roles column, or set --role")
-	case token.Prefix == "" && slices.Contains(token.Roles, "write"):
+	case token.Prefix == "" && len(token.Prefixes) == 0 && slices.Contains(token.Roles, "write"):
 		return token, errors.New("the prefix is empty, so the token could write every key: create such a token without --file")
 	}
 	_, err = admin.ParseTokenSpecification(token, 0)

@@ -41,8 +41,8 @@ func printTokens(output io.Writer, tokens []adminapi.Token) error {
 	table := newTable(output)
 	fmt.Fprintln(table, "ID\tHOLDER\tROLES\tPREFIX\tEXPIRES\tRATE LIMIT\tISSUERS")
 	for _, token := range tokens {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", formatText(token.ID), formatText(token.Holder), formatText(strings.Join(token.Roles, ",")),
-			formatText(token.Prefix), formatTime(token.ExpiresAt), formatLimit(token.RateLimit), formatText(cmp.Or(strings.Join(token.Issuers, " > "), "-")))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", formatText(token.ID), formatText(token.Holder), formatRoles(token.Roles, token.IsCreateOnly),
+			formatPrefixes(token.Prefixes), formatTime(token.ExpiresAt), formatLimit(token.RateLimit), formatText(cmp.Or(strings.Join(token.Issuers, " > "), "-")))
 	}
 	return table.Flush()
 }

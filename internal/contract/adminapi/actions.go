@@ -3,6 +3,7 @@ package adminapi
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -64,14 +65,24 @@ const (
 type TokenSpecification struct {
 	SHA256 string   `json:"sha256"`
 	Roles  []string `json:"roles"`
-	// Prefix gets a final "/" if it ends with a letter or a digit, unless IsPrefixLiteral is set.
-	Prefix          string `json:"prefix"`
-	IsPrefixLiteral bool   `json:"literal_prefix,omitempty"`
+	// The token covers Prefix and each of Prefixes. Each gets a final "/" if it ends with a letter or a digit, unless IsPrefixLiteral is set.
+	Prefix          string   `json:"prefix"`
+	Prefixes        []string `json:"prefixes,omitempty"`
+	IsPrefixLiteral bool     `json:"literal_prefix,omitempty"`
 	// Holder defaults to the holder of the caller's token.
 	Holder string `json:"holder"`
 	// LifetimeMilliseconds is zero for a token that does not expire.
 	LifetimeMilliseconds int64  `json:"lifetime_ms"`
 	RateLimit            uint32 `json:"rate_limit"`
+	IsCreateOnly         bool   `json:"create_only,omitempty"`
+}
+
+// ListPrefixes returns a new slice with at least one element. An empty Prefix counts only without Prefixes.
+func (specification TokenSpecification) ListPrefixes() []string {
+	if specification.Prefix == "" && len(specification.Prefixes) > 0 {
+		return slices.Clone(specification.Prefixes)
+	}
+	return append([]string{specification.Prefix}, specification.Prefixes...)
 }
 
 // CreateTokensRequest creates all of Tokens or none.
@@ -93,10 +104,13 @@ type CreateTokensRequest struct {
 // Token describes a token without its secret.
 type Token struct {
 	// ID is the first 16 hexadecimal digits of the secret's SHA-256 hash.
-	ID     string   `json:"id"`
-	Roles  []string `json:"roles"`
-	Prefix string   `json:"prefix"`
-	Holder string   `json:"holder"`
+	ID    string   `json:"id"`
+	Roles []string `json:"roles"`
+	// Prefix is the first of Prefixes. Both are empty for a token that covers every key.
+	Prefix       string   `json:"prefix"`
+	Prefixes     []string `json:"prefixes,omitempty"`
+	IsCreateOnly bool     `json:"create_only,omitempty"`
+	Holder       string   `json:"holder"`
 	// Issuers names the holders of the chain of tokens that created this one.
 	Issuers []string `json:"issuers"`
 	// Ancestors has the IDs of that chain, as far as they are known.

@@ -27,7 +27,11 @@ func summarizeItems[Item any](noun string, items []Item, format func(Item) strin
 
 func (request CreateTokensRequest) String() string {
 	return fmt.Sprintf("dry_run=%t ", request.IsDryRun) + summarizeItems("tokens", request.Tokens, func(token TokenSpecification) string {
-		return fmt.Sprintf("holder=%.200s roles=%.40s prefix=%.200s", token.Holder, strings.Join(token.Roles, ","), token.Prefix)
+		summary := fmt.Sprintf("holder=%.200s roles=%.40s prefix=%.200s", token.Holder, strings.Join(token.Roles, ","), strings.Join(token.ListPrefixes(), " "))
+		if token.IsCreateOnly {
+			summary += " create_only=true"
+		}
+		return summary
 	})
 }
 

@@ -41,8 +41,9 @@ const MaxPageLength = 1000
 type ShardsResponse struct {
 	ClusterID  string `json:"cluster_id"`
 	ShardCount int    `json:"shard_count"`
-	// TokenPrefix is the key prefix to which the request's token is limited.
-	TokenPrefix []byte `json:"token_prefix_base64,omitempty"`
+	// TokenPrefixes are the key prefixes to which the request's token is limited, in ascending order. TokenPrefix is the first.
+	TokenPrefix   []byte   `json:"token_prefix_base64,omitempty"`
+	TokenPrefixes []string `json:"token_prefixes,omitempty"`
 }
 
 // VersionResponse is the body of GET /v1/shards/version.

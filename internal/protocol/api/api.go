@@ -146,6 +146,11 @@ type WriteRequest struct {
 	Origin    Origin
 }
 
+// CreatesOnly reports that the shard commits the write only if the key is absent then.
+func (request *WriteRequest) CreatesOnly() bool {
+	return !request.IsDelete && request.Condition.IfNoneMatch.IsWildcard
+}
+
 // ResolveRequest asks for the final outcome of the write of Key with the given ID.
 type ResolveRequest struct {
 	ID        wire.WriteID

@@ -63,6 +63,11 @@ type ImportRequest struct {
 	IsDelete bool
 }
 
+// CreatesOnly reports that the request can neither overwrite nor delete a key.
+func (request *ImportRequest) CreatesOnly() bool {
+	return request.IfAbsent && !request.IsDelete && request.RestoreGeneration == 0
+}
+
 // ImportEntry is one key and its value.
 type ImportEntry struct {
 	Key   string

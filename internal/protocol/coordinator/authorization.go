@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -138,9 +137,11 @@ func (c *Coordinator) AuthorizeAfter(refresh func(done func(error)), hash wire.D
 }
 
 // AuthorizeKeys checks that a token may write every key, and returns the catalog version that says so.
-func (c *Coordinator) AuthorizeKeys(hash wire.Digest, keys []string, done func(wire.Version, error)) {
+// createsOnly means that the shard will refuse the request for each key that exists at the commit.
+func (c *Coordinator) AuthorizeKeys(hash wire.Digest, keys []string, createsOnly bool, done func(wire.Version, error)) {
 	c.Authorize(hash, wire.RoleWrite, func(token wire.Token, err error) {
-		if err == nil && slices.ContainsFunc(keys, func(key string) bool { return !strings.HasPrefix(key, token.Prefix) }) {
+		isOutside := func(key string) bool { return !token.CoversKey(key) }
+		if err == nil && (token.IsCreateOnly && !createsOnly || slices.ContainsFunc(keys, isOutside)) {
 			err = api.ErrForbidden
 		}
 		done(c.directory.Catalog.Version, err)

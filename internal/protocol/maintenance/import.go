@@ -96,9 +96,9 @@ func (i *Importer) Import(request api.ImportRequest, done func(api.ImportResult,
 	}
 	authorize := func(isRetry bool, done func(wire.Version, error)) {
 		if isRetry {
-			i.Authorizer.RefreshCatalog(func(error) { i.Authorizer.AuthorizeKeys(request.TokenHash, keys, done) })
+			i.Authorizer.RefreshCatalog(func(error) { i.Authorizer.AuthorizeKeys(request.TokenHash, keys, request.CreatesOnly(), done) })
 		} else {
-			i.Authorizer.AuthorizeKeys(request.TokenHash, keys, done)
+			i.Authorizer.AuthorizeKeys(request.TokenHash, keys, request.CreatesOnly(), done)
 		}
 	}
 	start := func(err error) {

@@ -89,7 +89,7 @@ type Token struct {
 	// Hash is the SHA-256 hash of the secret.
 	Hash  Digest
 	Roles Roles
-	// Prefix limits the token to the keys that start with it.
+	// Prefix is the first of GetPrefixes, so it is empty only if the token covers every key.
 	Prefix string
 	// Holder names who the token was issued to. Issuer names the holders of the chain of tokens that
 	// created it, one a line.
@@ -114,6 +114,10 @@ type Token struct {
 	// FormerChain is the Issuer of what a token without Ancestors created before its names changed, or a lone newline
 	// if UnnamedOrigin identifies those tokens. It is empty if the names changed before format version 4, or never.
 	FormerChain string
+	// FurtherPrefixes is the rest of GetPrefixes. The tags keep the bytes of the first token, which each node encodes itself.
+	FurtherPrefixes PrefixList `format:"7"`
+	// IsCreateOnly restricts RoleWrite to storing keys that are absent.
+	IsCreateOnly bool `format:"7"`
 }
 
 // Settings control maintenance in the whole cluster.

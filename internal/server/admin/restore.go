@@ -22,8 +22,8 @@ const derivedIDRefusalDuration = 15*time.Minute + wire.DerivedIDInterval
 
 // CheckRestoreToken refuses an administrator's token that cannot import every key.
 func CheckRestoreToken(actor wire.Token) *publicapi.Problem {
-	if actor.Prefix != "" || actor.Roles&wire.RoleWrite == 0 {
-		return publicapi.ErrForbidden.WithDetail("a restore needs the roles admin and write, and no key prefix")
+	if actor.Prefix != "" || actor.IsCreateOnly || actor.Roles&wire.RoleWrite == 0 {
+		return publicapi.ErrForbidden.WithDetail("a restore needs the roles admin and write, and no key prefix or restriction to new keys")
 	}
 	return nil
 }

@@ -79,11 +79,6 @@ func (s *Service) raiseCatalogFloors(ctx context.Context, version wire.Version, 
 	return int(pendingCount.Load())
 }
 
-// isUnrestricted reports whether token can create any other token, now and in the future.
-func isUnrestricted(token wire.Token) bool {
-	return token.Roles == wire.AllRoles && token.Prefix == "" && token.ExpiresAt == 0 && token.RateLimit == 0
-}
-
 // newHolderMatcher returns a function that reports whether one of people held or issued a token. It compares each
 // name once, because tokens repeat the names of their issuers.
 func newHolderMatcher(people ...string) func(wire.Token) bool {
@@ -187,7 +182,7 @@ func planRevocation(
 	}
 	if !request.IsForced && slices.ContainsFunc(revoked, isUnrestricted) && !requireRemaining(isUnrestricted) {
 		return nil, update, adminapi.ErrRefused.WithDetail(
-			"this revokes the last token that has every role and no prefix, expiry or rate limit, and no other token could create one again: create another first")
+			"this revokes the last token that has every role and no prefix, expiry, rate limit or restriction to new keys, and no other token could create one again: create another first")
 	}
 	if !request.IsForced && !requireRemaining(func(token wire.Token) bool { return token.Roles&wire.RoleAdmin != 0 && !isExpired(token, now) }) {
 		return nil, update, adminapi.ErrRefused.WithDetail("this revokes the last token with the admin role: create another first")

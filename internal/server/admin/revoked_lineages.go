@@ -2,7 +2,6 @@ package admin
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -88,7 +87,7 @@ func checkUntracedIDs(stored, selected []wire.Token, actor wire.Token, untracedI
 	}
 	validIDs, selectedIDs := collectOwnIDs(stored), collectOwnIDs(selected)
 	for _, token := range stored {
-		if token == actor || isFirstToken(token) || selectedIDs[GetTokenID(token.Hash)] || !strings.HasPrefix(token.Prefix, actor.Prefix) {
+		if token == actor || isFirstToken(token) || selectedIDs[GetTokenID(token.Hash)] || !actor.CoversToken(&token) {
 			continue
 		}
 		lineageIDs := token.AncestorLineages.GetIDs()

@@ -3,7 +3,6 @@ package admin
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -25,7 +24,7 @@ func selectTokens(
 	lineageIDs, untracedIDs := findRevokedLineages(catalog, stored, request.IDs)
 	matchesID, matchesHolder := newIDMatcher(stored, actor, request, lineageIDs...), newHolderMatcher(request.Holders...)
 	for _, token := range stored {
-		isInScope, isHeld := strings.HasPrefix(token.Prefix, actor.Prefix), matchesHolder(token)
+		isInScope, isHeld := actor.CoversToken(&token), matchesHolder(token)
 		isNamed := isHeld || matchesID(token)
 		if isNamed && !isInScope {
 			return selection, publicapi.ErrForbidden.WithDetail("token %s is outside the prefix of your token", GetTokenID(token.Hash))

@@ -145,19 +145,22 @@ func describeTokens(tokens []wire.Token) []adminapi.Token {
 		documents[index] = adminapi.Token{
 			ID: GetTokenID(token.Hash), Roles: config.FormatRoles(token.Roles), Prefix: token.Prefix, Holder: token.Holder,
 			Issuers: getIssuers(token), CreatedAt: convertTimestamp(token.CreatedAt), ExpiresAt: convertTimestamp(token.ExpiresAt),
-			RateLimit: token.RateLimit, Ancestors: token.Ancestors.GetIDs(),
+			RateLimit: token.RateLimit, Ancestors: token.Ancestors.GetIDs(), IsCreateOnly: token.IsCreateOnly,
+		}
+		if token.Prefix != "" {
+			documents[index].Prefixes = token.GetPrefixes()
 		}
 	}
 	return documents
 }
 
-// ListTokens returns the tokens within the prefix of actor, oldest first.
+// ListTokens returns the tokens within the prefixes of actor, oldest first.
 func (s *Service) ListTokens(ctx context.Context, actor wire.Token) (adminapi.TokenList, error) {
 	catalog, err := s.GetCatalog(ctx, true)
 	if err != nil {
 		return adminapi.TokenList{}, err
 	}
-	tokens := slices.DeleteFunc(slices.Collect(catalog.Tokens), func(token wire.Token) bool { return !strings.HasPrefix(token.Prefix, actor.Prefix) })
+	tokens := slices.DeleteFunc(slices.Collect(catalog.Tokens), func(token wire.Token) bool { return !actor.CoversToken(&token) })
 	slices.SortFunc(tokens, func(first, second wire.Token) int {
 		return cmp.Or(cmp.Compare(first.CreatedAt, second.CreatedAt), cmp.Compare(first.Holder, second.Holder))
 	})
@@ -176,7 +179,11 @@ func checkHolder(holder string) error {
 
 // ParseTokenSpecification validates every field other than SHA256, and returns a token that is created at now.
 func ParseTokenSpecification(specification adminapi.TokenSpecification, now wire.Timestamp) (wire.Token, error) {
-	token := wire.Token{Prefix: specification.Prefix, Holder: specification.Holder, CreatedAt: now, RateLimit: specification.RateLimit}
+	token := wire.Token{Holder: specification.Holder, CreatedAt: now, RateLimit: specification.RateLimit, IsCreateOnly: specification.IsCreateOnly}
+	if err := checkPrefixes(specification.ListPrefixes()); err != nil {
+		return token, err
+	}
+	token.SetPrefixes(specification.ListPrefixes())
 	for _, name := range specification.Roles {
 		role, err := config.ParseRole(name)
 		if err != nil {
@@ -187,29 +194,14 @@ func ParseTokenSpecification(specification adminapi.TokenSpecification, now wire
 	switch lifetime := specification.LifetimeMilliseconds; {
 	case token.Roles == 0:
 		return token, errors.New("a token needs at least one role")
-	case len(token.Prefix) > wire.MaxKeySize || !utf8.ValidString(token.Prefix):
-		return token, fmt.Errorf("invalid prefix %.50q: expected at most %d bytes of UTF-8", token.Prefix, wire.MaxKeySize)
+	case token.IsCreateOnly && token.Roles&wire.RoleWrite == 0:
+		return token, errors.New("a create-only token needs the role write")
 	case lifetime < 0 || lifetime > maxTokenLifetime.Milliseconds():
 		return token, fmt.Errorf("the lifetime is %d ms, expected at most 100 years", lifetime)
 	case lifetime > 0:
 		token.ExpiresAt = now + wire.Timestamp(lifetime)
 	}
 	return token, checkHolder(token.Holder)
-}
-
-// checkRights refuses a token that could do something that parent cannot.
-func checkRights(token, parent wire.Token) error {
-	switch {
-	case token.Roles&^parent.Roles != 0:
-		return fmt.Errorf("your token lacks the roles %v", config.FormatRoles(token.Roles&^parent.Roles))
-	case !strings.HasPrefix(token.Prefix, parent.Prefix):
-		return fmt.Errorf("the prefix must start with that of your token, %q", parent.Prefix)
-	case parent.ExpiresAt != 0 && (token.ExpiresAt == 0 || token.ExpiresAt > parent.ExpiresAt):
-		return fmt.Errorf("it must expire no later than your token, at %s", parent.ExpiresAt.ToTime().Format(time.RFC3339))
-	case parent.RateLimit != 0 && (token.RateLimit == 0 || token.RateLimit > parent.RateLimit):
-		return fmt.Errorf("it needs a rate limit of at most that of your token, %d", parent.RateLimit)
-	}
-	return nil
 }
 
 func buildToken(specification adminapi.TokenSpecification, actor wire.Token, now wire.Timestamp) (wire.Token, error) {
@@ -231,16 +223,8 @@ func buildToken(specification adminapi.TokenSpecification, actor wire.Token, now
 	if len(token.Ancestors.GetIDs()) > maxChainLength {
 		return token, publicapi.ErrForbidden.WithDetail("your token descends from %d others, which is the limit: create the token with one of those", maxChainLength)
 	}
-	token.Prefix = GetEffectivePrefix(specification)
+	token.SetPrefixes(GetEffectivePrefixes(specification))
 	return token, nil
-}
-
-// GetEffectivePrefix ends a name with a separator, so that the token of example.org does not cover example.org.uk.
-func GetEffectivePrefix(specification adminapi.TokenSpecification) string {
-	if last, _ := utf8.DecodeLastRuneInString(specification.Prefix); !specification.IsPrefixLiteral && unicode.In(last, unicode.L, unicode.M, unicode.N) {
-		return specification.Prefix + "/"
-	}
-	return specification.Prefix
 }
 
 // CreateTokens implements adminapi.CreateTokens.
@@ -314,10 +298,8 @@ func reconcileTokens(catalog api.Catalog, requestedTokens []wire.Token) []wire.T
 		ids[index], indexes[token.Hash] = GetTokenID(token.Hash), index
 	}
 	for stored := range catalog.Tokens {
-		if index, isRequested := indexes[stored.Hash]; isRequested {
-			if token := tokens[index]; token.Roles == stored.Roles && token.Prefix == stored.Prefix && token.RateLimit == stored.RateLimit {
-				tokens[index] = stored
-			}
+		if index, isRequested := indexes[stored.Hash]; isRequested && haveSameRights(tokens[index], stored) {
+			tokens[index] = stored
 		}
 	}
 	isRevoked := selectRevokedIDs(catalog, ids)

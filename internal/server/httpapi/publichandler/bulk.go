@@ -82,9 +82,11 @@ func (handler *Handler) serveShards(_ *listener.Request, token wire.Token, _ *qu
 	if err != nil {
 		return listener.NewProblemResponse(nodeaccess.GetProblem(err))
 	}
-	return listener.NewJSONResponse(publicapi.ShardsResponse{
-		ClusterID: hex.EncodeToString(status.ClusterID[:]), ShardCount: status.ShardCount, TokenPrefix: []byte(token.Prefix),
-	})
+	document := publicapi.ShardsResponse{ClusterID: hex.EncodeToString(status.ClusterID[:]), ShardCount: status.ShardCount}
+	if token.Prefix != "" {
+		document.TokenPrefix, document.TokenPrefixes = []byte(token.Prefix), token.GetPrefixes()
+	}
+	return listener.NewJSONResponse(document)
 }
 
 func (handler *Handler) getShardParameter(query *queryParameters) wire.ShardID {

@@ -3,6 +3,7 @@ package publichandler
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,7 +55,7 @@ func TestBulkRoutesCheckTokenAndQuery(t *testing.T) {
 func TestPrefixIsNarrowedToToken(t *testing.T) {
 	for text, expected := range map[string]string{"": "news/", "prefix=ne": "news/", "prefix=news/a": "news/a"} {
 		query := parseQueryParameters(text, []string{"prefix"})
-		if prefix := query.getPrefix(wire.Token{Prefix: "news/"}); prefix != expected || query.problem != nil {
+		if prefix := query.getPrefixes(wire.Token{Prefix: "news/"}); !slices.Equal(prefix, []string{expected}) || query.problem != nil {
 			t.Errorf("query %q: expected prefix %q, got %q and problem %v", text, expected, prefix, query.problem)
 		}
 	}
@@ -142,8 +143,8 @@ func FuzzQueryParameters(f *testing.F) {
 	f.Add("limit=5&prefix=news%2Fa&cancel=01890a5d-ac96-774b-bcce-b302099a8057")
 	f.Fuzz(func(t *testing.T, text string) {
 		query := parseQueryParameters(text, []string{"limit", "prefix", "cancel"})
-		limit, prefix, ids := query.getLimit(), query.getPrefix(wire.Token{Prefix: "news/"}), query.getWriteIDs("cancel", 2)
-		if query.problem == nil && (limit < 1 || limit > publicapi.MaxPageLength || !strings.HasPrefix(prefix, "news/") || len(ids) > 2) {
+		limit, prefix, ids := query.getLimit(), query.getPrefixes(wire.Token{Prefix: "news/"}), query.getWriteIDs("cancel", 2)
+		if query.problem == nil && (limit < 1 || limit > publicapi.MaxPageLength || len(prefix) != 1 || !strings.HasPrefix(prefix[0], "news/") || len(ids) > 2) {
 			t.Fatalf("accepted limit %d, prefix %q and %d IDs", limit, prefix, len(ids))
 		}
 	})

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
@@ -49,6 +48,8 @@ func (handler *Handler) serveImport(request *listener.Request, token wire.Token,
 	switch {
 	case query.problem != nil:
 		return listener.NewProblemResponse(query.problem)
+	case token.IsCreateOnly && !template.CreatesOnly():
+		return listener.NewProblemResponse(publicapi.ErrForbidden.WithDetail("the token is create-only, so an import needs --if-absent, or if_absent=true"))
 	case request.ContentLength > publicapi.MaxImportBodySize:
 		return listener.NewProblemResponse(listener.NewBodyTooLargeProblem(publicapi.MaxImportBodySize))
 	case request.IsBodyWithheld:
@@ -94,7 +95,8 @@ func readImportEntries(request *listener.Request, token wire.Token, key string) 
 	if err != nil {
 		return nil, publicapi.ErrMalformedRequest.WithDetail("%v", err)
 	}
-	if index := slices.IndexFunc(entries, func(entry entrycodec.Entry) bool { return !strings.HasPrefix(entry.Key, token.Prefix) }); index >= 0 {
+	prefixes := token.GetPrefixes()
+	if index := slices.IndexFunc(entries, func(entry entrycodec.Entry) bool { return !wire.HasAnyPrefix(entry.Key, prefixes) }); index >= 0 {
 		return nil, publicapi.ErrForbidden.WithDetail("the key %q is outside the token's prefix", entries[index].Key)
 	}
 	return entries, nil

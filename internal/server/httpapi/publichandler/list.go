@@ -28,14 +28,13 @@ const (
 
 // serveKeys handles GET /v1/keys.
 func (handler *Handler) serveKeys(request *listener.Request, token wire.Token, query *queryParameters) listener.Response {
-	prefix, after, limit := query.getPrefix(token), query.getKey("after"), query.getLimit()
+	prefixes, after, limit := query.getPrefixes(token), query.getKey("after"), query.getLimit()
 	return handler.runAdmittedScan(token, query, func() listener.Response {
 		status, err := handler.node.GetCachedStatus()
 		if err != nil {
 			return listener.NewProblemResponse(nodeaccess.GetProblem(err))
 		}
-		scanShard := func(scan api.ScanRequest) (api.ScanResult, error) { return handler.scanShard(request.Origin, scan) }
-		page, err := listKeys(scanShard, status.ShardCount, prefix, after, limit)
+		page, err := listKeys(handler.newShardScan(request.Origin, prefixes), status.ShardCount, after, limit)
 		if err != nil {
 			return listener.NewProblemResponse(nodeaccess.GetProblem(err))
 		}
@@ -45,8 +44,7 @@ func (handler *Handler) serveKeys(request *listener.Request, token wire.Token, q
 
 // keyListing merges the scans of all shards. A key is final once every shard has been scanned up to it.
 type keyListing struct {
-	scanShard func(api.ScanRequest) (api.ScanResult, error)
-	prefix    string
+	scanShard scanFunction
 	limit     int
 	// starts is indexed by shard - 1. An element is where that scan continues, or empty once it is complete.
 	starts []string
@@ -56,8 +54,8 @@ type keyListing struct {
 	entries []api.ScanEntry
 }
 
-func listKeys(scanShard func(api.ScanRequest) (api.ScanResult, error), shardCount int, prefix, after string, limit int) (publicapi.KeysResponse, error) {
-	listing := &keyListing{scanShard: scanShard, prefix: prefix, limit: limit, starts: slices.Repeat([]string{after + "\x00"}, shardCount)}
+func listKeys(scanShard scanFunction, shardCount int, after string, limit int) (publicapi.KeysResponse, error) {
+	listing := &keyListing{scanShard: scanShard, limit: limit, starts: slices.Repeat([]string{after + "\x00"}, shardCount)}
 	deadline := time.Now().Add(listDuration)
 	for range maxListRounds {
 		if err := listing.runRound(); err != nil {
@@ -90,7 +88,7 @@ func (listing *keyListing) runRound() error {
 			if ctx.Err() != nil {
 				return nil // Another shard has failed, and with it the page.
 			}
-			result, err := listing.scanShard(api.ScanRequest{Shard: wire.ShardID(index + 1), Prefix: listing.prefix, Start: listing.starts[index], Limit: stepLimit})
+			result, err := listing.scanShard(api.ScanRequest{Shard: wire.ShardID(index + 1), Start: listing.starts[index], Limit: stepLimit})
 			listing.starts[index] = result.NextStart
 			listing.addEntries(result.Entries)
 			return err

@@ -57,10 +57,10 @@ func newScanModel(random *rand.Rand) *scanModel {
 func TestPagesListEveryKeyOnceInOrderAtBoundedCost(t *testing.T) {
 	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		model, prefix, limit := newScanModel(random), []string{"", "a"}[random.IntN(2)], 1+random.IntN(100)
+		model, prefixes, limit := newScanModel(random), [][]string{{""}, {"a"}, {"\x00\x01", "\x01", "aa", "\xff\xff"}}[random.IntN(3)], 1+random.IntN(100)
 		var listed []string
 		for after, pageCount := "", 0; ; pageCount++ {
-			page, err := listKeys(model.scanShard, model.shardCount, prefix, after, limit)
+			page, err := listKeys(chainPrefixes(prefixes, model.scanShard), model.shardCount, after, limit)
 			apitest.RequireNoError(t, err)
 			if scanCount := model.scanCount.Swap(0); len(page.Keys) > limit || scanCount > int64(maxListRounds*model.shardCount) || pageCount > len(model.keys) {
 				t.Fatalf("seed %d: page %d has %d keys for limit %d, and cost %d scans", seed, pageCount, len(page.Keys), limit, scanCount)
@@ -73,7 +73,7 @@ func TestPagesListEveryKeyOnceInOrderAtBoundedCost(t *testing.T) {
 			}
 			after = page.NextAfter.GetKey()
 		}
-		expected := slices.DeleteFunc(model.keys, func(key string) bool { return model.isDeleted[key] || !strings.HasPrefix(key, prefix) })
+		expected := slices.DeleteFunc(model.keys, func(key string) bool { return model.isDeleted[key] || !wire.HasAnyPrefix(key, prefixes) })
 		if !slices.Equal(listed, expected) {
 			t.Fatalf("seed %d: expected %q, got %q", seed, expected, listed)
 		}
@@ -86,7 +86,7 @@ func TestUnavailableShardFailsThePage(t *testing.T) {
 			return api.ScanResult{}, api.ErrUnavailable
 		}
 		return api.ScanResult{}, nil
-	}, 4, "", "", 10)
+	}, 4, "", 10)
 	if !errors.Is(err, api.ErrUnavailable) {
 		t.Fatalf("expected ErrUnavailable, got %v", err)
 	}

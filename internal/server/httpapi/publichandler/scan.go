@@ -15,12 +15,13 @@ import (
 
 // serveScan handles GET /v1/shards/scan.
 func (handler *Handler) serveScan(request *listener.Request, token wire.Token, query *queryParameters) listener.Response {
+	prefixes := query.getPrefixes(token)
 	scan := api.ScanRequest{
-		Shard: handler.getShardParameter(query), Prefix: query.getPrefix(token), Start: query.getKey("start"),
+		Shard: handler.getShardParameter(query), Start: query.getKey("start"),
 		Limit: query.getLimit(), IncludeValues: query.getBoolean("values"), IsForRestore: query.getBoolean("restore"),
 	}
 	return handler.runAdmittedScan(token, query, func() listener.Response {
-		result, err := handler.scanShard(request.Origin, scan)
+		result, err := handler.newShardScan(request.Origin, prefixes)(scan)
 		if err != nil {
 			return listener.NewProblemResponse(nodeaccess.GetProblem(err))
 		}
@@ -58,18 +59,39 @@ func (handler *Handler) runAdmittedScan(token wire.Token, query *queryParameters
 	return result
 }
 
-func (handler *Handler) scanShard(origin listener.Origin, scan api.ScanRequest) (api.ScanResult, error) {
-	return nodeaccess.CallWithTimeout(handler.node, func(operations api.Operations, done func(api.ScanResult, error)) {
-		scan.Origin = origin.GetAPIOrigin()
-		operations.Scan(scan, done)
+// scanFunction runs one step of a scan.
+type scanFunction func(api.ScanRequest) (api.ScanResult, error)
+
+func (handler *Handler) newShardScan(origin listener.Origin, prefixes []string) scanFunction {
+	return chainPrefixes(prefixes, func(scan api.ScanRequest) (api.ScanResult, error) {
+		return nodeaccess.CallWithTimeout(handler.node, func(operations api.Operations, done func(api.ScanResult, error)) {
+			scan.Origin = origin.GetAPIOrigin()
+			operations.Scan(scan, done)
+		})
 	})
 }
 
-// getPrefix returns the intersection of the parameter "prefix" and the token's prefix.
-func (query *queryParameters) getPrefix(token wire.Token) string {
-	prefix := query.getKey("prefix")
-	if !strings.HasPrefix(prefix, token.Prefix) && !strings.HasPrefix(token.Prefix, prefix) {
+// chainPrefixes returns a scan of all prefixes, which have the form of wire.Token.GetPrefixes. It sets ScanRequest.Prefix.
+func chainPrefixes(prefixes []string, scanPrefix scanFunction) scanFunction {
+	return func(scan api.ScanRequest) (api.ScanResult, error) {
+		remaining := prefixes
+		for len(remaining) > 1 && scan.Start > remaining[0] && !strings.HasPrefix(scan.Start, remaining[0]) {
+			remaining = remaining[1:]
+		}
+		scan.Prefix = remaining[0]
+		result, err := scanPrefix(scan)
+		if result.NextStart == "" && len(remaining) > 1 {
+			result.NextStart = remaining[1]
+		}
+		return result, err
+	}
+}
+
+// getPrefixes returns the intersection of the parameter "prefix" and the token's prefixes.
+func (query *queryParameters) getPrefixes(token wire.Token) []string {
+	prefixes := token.IntersectPrefix(query.getKey("prefix"))
+	if len(prefixes) == 0 {
 		query.recordProblem(publicapi.ErrForbidden)
 	}
-	return max(prefix, token.Prefix)
+	return prefixes
 }

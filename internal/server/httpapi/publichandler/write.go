@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -63,11 +62,20 @@ func (handler *Handler) checkWrite(request *listener.Request, pathSuffix, query 
 	if write.Key, problem = parseKey(pathSuffix, query); problem != nil {
 		return write, token, problem
 	}
-	if !strings.HasPrefix(write.Key, token.Prefix) {
+	if !token.CoversKey(write.Key) {
 		return write, token, publicapi.ErrForbidden
 	}
-	if write.Condition, problem = parseCondition(request.Headers); problem != nil || write.IsDelete {
+	if write.Condition, problem = parseCondition(request.Headers); problem != nil {
 		return write, token, problem
+	}
+	if token.IsCreateOnly {
+		if write.IsDelete || write.Condition.IfMatch.IsPresent {
+			return write, token, publicapi.ErrForbidden.WithDetail("the token is create-only, so it cannot delete or overwrite a key")
+		}
+		write.Condition.IfNoneMatch = wire.VersionSet{IsPresent: true, IsWildcard: true}
+	}
+	if write.IsDelete {
+		return write, token, nil
 	}
 	return write, token, checkValueHeaders(request)
 }
@@ -115,6 +123,9 @@ func (handler *Handler) submitWrite(request *listener.Request, write api.WriteRe
 	case api.OutcomeSaved:
 		return result, nil
 	case api.OutcomeFailed, api.OutcomeNotAttempted, api.OutcomeExpired:
+		if token.IsCreateOnly && errors.Is(err, api.ErrPreconditionFailed) {
+			return result, publicapi.ErrPreconditionFailed.WithDetail("the key exists, and the token is create-only")
+		}
 		return result, nodeaccess.GetProblem(err)
 	}
 	return api.WriteResult{Outcome: api.OutcomeUnknown}, getUnknownOutcomeProblem(err)
@@ -189,7 +200,7 @@ func (handler *Handler) serveResolve(request *listener.Request) listener.Respons
 }
 
 func (handler *Handler) submitResolve(request *listener.Request, resolve api.ResolveRequest, token wire.Token) (api.WriteResult, *publicapi.Problem) {
-	if !strings.HasPrefix(resolve.Key, token.Prefix) {
+	if !token.CoversKey(resolve.Key) {
 		return api.WriteResult{}, publicapi.ErrForbidden
 	}
 	charge, problem := handler.admitWrite(request, token, resolve.Key, 0)
