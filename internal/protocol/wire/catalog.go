@@ -114,10 +114,10 @@ type Token struct {
 	// FormerChain is the Issuer of what a token without Ancestors created before its names changed, or a lone newline
 	// if UnnamedOrigin identifies those tokens. It is empty if the names changed before format version 4, or never.
 	FormerChain string
-	// FurtherPrefixes is the rest of GetPrefixes. The tags keep the bytes of the first token, which each node encodes itself.
-	FurtherPrefixes PrefixList `format:"7"`
+	// FurtherPrefixes is the rest of GetPrefixes.
+	FurtherPrefixes PrefixList
 	// IsCreateOnly restricts RoleWrite to storing keys that are absent.
-	IsCreateOnly bool `format:"7"`
+	IsCreateOnly bool
 }
 
 // Settings control maintenance in the whole cluster.

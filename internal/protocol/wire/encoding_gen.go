@@ -13037,6 +13037,213 @@ func (z Timestamp) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
+	o = msgp.AppendBytes(o, (z.Hash)[:])
+	o = msgp.AppendUint8(o, uint8(z.Roles))
+	o = msgp.AppendString(o, z.Prefix)
+	o = msgp.AppendString(o, z.Holder)
+	o = msgp.AppendString(o, z.Issuer)
+	o = msgp.AppendInt64(o, int64(z.CreatedAt))
+	o = msgp.AppendInt64(o, int64(z.ExpiresAt))
+	o = msgp.AppendUint32(o, z.RateLimit)
+	o = msgp.AppendString(o, z.UnnamedOrigin)
+	o = msgp.AppendString(o, string(z.EarlierIDs))
+	o = msgp.AppendString(o, string(z.Ancestors))
+	o = msgp.AppendString(o, string(z.AncestorLineages))
+	o = msgp.AppendBool(o, z.IsFromFirstToken)
+	o = msgp.AppendString(o, z.FormerChain)
+	o = msgp.AppendString(o, string(z.FurtherPrefixes))
+	o = msgp.AppendBool(o, z.IsCreateOnly)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Hash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roles")
+				return
+			}
+			z.Roles = Roles(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Holder, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Issuer, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Issuer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreatedAt")
+				return
+			}
+			z.CreatedAt = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiresAt")
+				return
+			}
+			z.ExpiresAt = Timestamp(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RateLimit, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RateLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnnamedOrigin, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnnamedOrigin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierIDs")
+				return
+			}
+			z.EarlierIDs = TokenIDList(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 string
+			zb0006, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ancestors")
+				return
+			}
+			z.Ancestors = TokenIDList(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 string
+			zb0007, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AncestorLineages")
+				return
+			}
+			z.AncestorLineages = TokenIDList(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFromFirstToken, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFromFirstToken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FormerChain, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerChain")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0008 string
+			zb0008, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FurtherPrefixes")
+				return
+			}
+			z.FurtherPrefixes = PrefixList(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCreateOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCreateOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Token) Msgsize() (s int) {
+	s = 3 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Holder) + msgp.StringPrefixSize + len(z.Issuer) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.UnnamedOrigin) + msgp.StringPrefixSize + len(string(z.EarlierIDs)) + msgp.StringPrefixSize + len(string(z.Ancestors)) + msgp.StringPrefixSize + len(string(z.AncestorLineages)) + msgp.BoolSize + msgp.StringPrefixSize + len(z.FormerChain) + msgp.StringPrefixSize + len(string(z.FurtherPrefixes)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z TokenIDList) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendString(o, string(z))
