@@ -81,6 +81,9 @@ func (s *Store) checkTable(table tableFile) (repairCount int, err error) {
 		return 0, errors.Join(err, file.Close())
 	}
 	defer func() { _ = reader.Close() }() // The file was only read.
+	if isTableIntact(file, reader) {
+		return 0, nil
+	}
 	blocks, err := listDataBlocks(file, reader, table.keys)
 	if err != nil {
 		return 0, err
