@@ -30,6 +30,9 @@ func getSealedKind(frames []queuedFrame) datagramKind {
 	case frameMessage:
 		return datagramKind{message: wire.GetMessageKind(first.payload)}
 	case frameFragment:
+		if first.messageKind == (wire.MessageKind{}) {
+			return datagramKind{control: "resent_fragment"}
+		}
 		return datagramKind{message: first.messageKind}
 	case framePing:
 		return datagramKind{control: "ping"}

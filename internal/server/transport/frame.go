@@ -47,7 +47,7 @@ type frame struct {
 	messageSize   uint32
 	fragmentIndex uint8
 	kind          frameKind
-	// messageKind is set only in a fragment that getFragment has returned.
+	// messageKind is set only in a fragment that is sent for the first time.
 	messageKind wire.MessageKind
 }
 
@@ -113,6 +113,5 @@ func getFragment(message []byte, messageID uint64, index int) frame {
 		messageID:     messageID,
 		messageSize:   uint32(len(message)),
 		fragmentIndex: uint8(index),
-		messageKind:   wire.GetMessageKind(message),
 	}
 }

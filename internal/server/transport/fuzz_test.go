@@ -10,7 +10,7 @@ import (
 
 // FuzzHandleDatagram runs the packet decoder and the receive path on input from a roster address.
 func FuzzHandleDatagram(f *testing.F) {
-	for _, kind := range []packetType{packetHello, packetOffer, packetAccept, packetData, packetData | packetReturnedFlag} {
+	for _, kind := range []packetType{packetHello, packetOffer, packetAccept, packetData, packetData | packetReturnedFlag, returnedOfferType} {
 		f.Add(append(appendPacketPrefix(nil, kind, 2), make([]byte, handshakeBlockSize)...))
 		f.Add(append(appendPacketPrefix(nil, kind, 2), make([]byte, 200)...))
 	}
@@ -24,12 +24,16 @@ func FuzzHandleDatagram(f *testing.F) {
 	r := newReceiver(first.Transport)
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		r.replies.count, r.now = 0, r.getTime()
+		maxReplySize := len(datagram)
+		if readState(first, func() bool { return r.now >= first.peers[2].nextOfferAt }) {
+			maxReplySize += handshakeBlockSize
+		}
 		r.handleDatagram(bytes.Clone(datagram), second.GetAddress())
 		if len(r.messages) > 0 || !readState(first, func() bool { return first.peers[2].current == established && established.canSend() }) {
 			t.Fatal("an unauthenticated datagram was delivered or changed the session")
 		}
-		if r.replies.count > 1 || r.replies.count == 1 && len(r.replies.datagrams[0].content) > len(datagram) {
-			t.Fatal("the reply is larger than the datagram")
+		if r.replies.count > 1 || r.replies.count == 1 && len(r.replies.datagrams[0].content) > maxReplySize {
+			t.Fatal("the reply is larger than the datagram and the offer that is due")
 		}
 	})
 }

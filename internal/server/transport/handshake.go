@@ -7,8 +7,12 @@ import (
 	"time"
 )
 
+// offerInterval separates the offers in the packets that are returned to one peer, which are larger than their spoofable
+// cause. A peer that gets none sends a hello, so exhausting this limit costs it only a round trip.
+const offerInterval = time.Second
+
 // pendingHandshake is the local half of the next session with one peer. Unauthenticated input can create
-// it, but only an echo of its challenge consumes it, so spoofed packets cannot disturb a handshake.
+// it, but only an echo of its challenge or a valid tag consumes it, so spoofed packets cannot disturb a handshake.
 // Because it is consumed once, no session key is derived twice, and a replay never resets a counter.
 type pendingHandshake struct {
 	challenge challenge
@@ -72,11 +76,37 @@ func isSameChallenge(first, second challenge) bool {
 	return subtle.ConstantTimeCompare(first[:], second[:]) == 1
 }
 
-// completeHandshake consumes the pending handshake, and returns the new current session or nil. It requires
-// isChallengeEchoed. Only the receiver goroutine calls it. It releases mutex, which the caller holds,
-// during the public-key operations.
-func (t *Transport) completeHandshake(p *peer, received *packet, now time.Duration) *session {
-	pending, peerKeys, block := p.handshake, p.keys, decodeHandshakeBlock(received.handshake)
+// returnDatagram sends back a sealed datagram whose session is unknown. It appends an offer, which saves the peer
+// a round trip, unless that does not fit or offerInterval forbids it. It requires mutex and a free slot in batch.
+func (t *Transport) returnDatagram(batch *sendBatch, p *peer, datagram []byte, now time.Duration) {
+	returned := appendPacketPrefix(batch.getBuffer(), packetType(datagram[1])|packetReturnedFlag, t.nodeID)
+	returned = append(returned, datagram[packetPrefixSize:]...)
+	if len(returned)+handshakeBlockSize <= maxDatagramSize && now >= p.nextOfferAt {
+		if pending := t.getPendingHandshake(p, now); pending != nil {
+			p.nextOfferAt = now + offerInterval
+			returned[1] |= byte(packetOfferFlag)
+			returned = appendHandshakeBlock(returned, &handshakeBlock{challenge: pending.challenge, credential: pending.identity.credential})
+		}
+	}
+	batch.addDatagram(returned, p, now)
+	t.sender.sentCounts[kindReturned]++
+}
+
+// acceptReturnedOffer requires a returned packet that is authentic and no replay. Its tag then proves, as an echo does,
+// that the offer comes from the address of p. The local challenge still enters the key, and travels in the accept packet.
+func (t *Transport) acceptReturnedOffer(p *peer, returned *packet, now time.Duration) {
+	if pending := t.getPendingHandshake(p, now); pending != nil {
+		block := decodeHandshakeBlock(returned.offer)
+		block.echo = pending.challenge
+		t.completeHandshake(p, block, now)
+	}
+}
+
+// completeHandshake consumes the pending handshake, whose challenge is the echo of block. It returns the new current
+// session or nil. Only the receiver goroutine calls it. It releases mutex, which the caller holds, during the
+// public-key operations.
+func (t *Transport) completeHandshake(p *peer, block handshakeBlock, now time.Duration) *session {
+	pending, peerKeys := p.handshake, p.keys
 	t.mutex.Unlock()
 	created, err := pending.identity.deriveSession(p.id, peerKeys, &block)
 	t.mutex.Lock()
@@ -91,10 +121,6 @@ func (t *Transport) completeHandshake(p *peer, received *packet, now time.Durati
 	p.previous, p.current = p.current, created
 	p.responses = responseTracker{}
 	t.counters.handshakes.Add(1)
-	if received.kind == packetOffer {
-		t.scheduleReply(p, created)
-	} else {
-		t.markReady(p)
-	}
+	t.markReady(p)
 	return created
 }

@@ -1,15 +1,18 @@
 package transport
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// handshakeTimeout is the time for which a frame waits for a session.
 	handshakeTimeout = time.Second
 	// minHelloInterval limits the hellos that new frames cause.
 	minHelloInterval = 20 * time.Millisecond
-	// Without new frames, hellos are retransmitted with exponential backoff between these intervals.
-	minRetryInterval = 50 * time.Millisecond
-	maxRetryInterval = 400 * time.Millisecond
+	// retryDelay precedes the one retransmission of a hello that no new frame causes. It exceeds the round trip of a
+	// congested path. The layers above repeat their messages anyway, so a peer that stays silent gets no further one.
+	retryDelay = 250 * time.Millisecond
 
 	// maxWaitingFrameCount limits the frames of one peer that wait for a session. The limit falls to
 	// reducedWaitingFrameCount while all queues together exceed queueLimits.frameCount over congestionDivisor,
@@ -28,8 +31,8 @@ func (t *Transport) requestSession(batch *sendBatch, p *peer, now time.Duration)
 	}
 	if now >= p.getNextHelloTime() {
 		t.addHello(batch, p, now)
+		p.hasRepeatedHello = p.hasRepeatedHello || !p.hasNewFrames
 		p.lastHelloAt, p.hasNewFrames = now, false
-		p.retryInterval = min(max(2*p.retryInterval, minRetryInterval), maxRetryInterval)
 	}
 	t.sender.waitingPeers[p] = struct{}{}
 	t.scheduleRetry(p.getRetryTime(), now)
@@ -55,10 +58,14 @@ func (t *Transport) trimWaitingFrames(p *peer, now time.Duration) {
 }
 
 func (p *peer) getNextHelloTime() time.Duration {
-	if p.hasNewFrames {
+	switch {
+	case p.hasNewFrames:
 		return p.lastHelloAt + minHelloInterval
+	case p.hasRepeatedHello:
+		return math.MaxInt64
+	default:
+		return p.lastHelloAt + retryDelay
 	}
-	return p.lastHelloAt + max(p.retryInterval, minRetryInterval)
 }
 
 // getRetryTime returns when the next hello is due, or the oldest frame of a waiting peer expires.

@@ -130,8 +130,8 @@ func TestUnreachablePeerHasBoundedQueueAndLeavesNoTimer(t *testing.T) {
 	}
 	sender.Flush()
 	sender.waitForDrops(t, DropHandshakeTimeout, maxWaitingFrameCount)
-	if counters := sender.GetCounters(); counters.Drops[DropQueueFull] != 7 || counters.PacketsOut > 5 {
-		t.Errorf("counters are %+v, expected 7 queue_full drops and at most 5 hellos", counters)
+	if counters := sender.GetCounters(); counters.Drops[DropQueueFull] != 7 || counters.PacketsOut > 2 {
+		t.Errorf("counters are %+v, expected 7 queue_full drops and at most 2 hellos", counters)
 	}
 	if !readState(sender, func() bool { return sender.sender.retryAt == 0 && sender.sender.queuedFrameCount == 0 }) {
 		t.Error("a timer or a frame remains after every frame expired")

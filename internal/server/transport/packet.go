@@ -36,6 +36,8 @@ const (
 	packetData packetType = 4
 	// packetReturnedFlag marks an accept or data packet that is returned because its session is unknown.
 	packetReturnedFlag packetType = 0x80
+	// packetOfferFlag marks a returned packet that ends with the handshake block of an offer.
+	packetOfferFlag packetType = 0x40
 )
 
 // challenge is a single-use random value that is only ever sent to the roster address of one peer.
@@ -66,6 +68,8 @@ type packet struct {
 	counter    uint32
 	// handshake is the encoded handshake block. It is nil in a data packet.
 	handshake []byte
+	// offer is the encoded handshake block that follows a returned packet, or nil. Its echo is zero.
+	offer []byte
 	// header is everything before ciphertext, and is the additional data of the AEAD.
 	header     []byte
 	ciphertext []byte
@@ -77,6 +81,10 @@ func decodePacket(datagram []byte) (decoded packet, isValid bool) {
 	}
 	decoded.kind = packetType(datagram[1]) &^ packetReturnedFlag
 	decoded.isReturned = packetType(datagram[1])&packetReturnedFlag != 0
+	if offerStart := len(datagram) - handshakeBlockSize; decoded.isReturned && decoded.kind&packetOfferFlag != 0 && offerStart >= packetPrefixSize {
+		decoded.kind &^= packetOfferFlag
+		datagram, decoded.offer = datagram[:offerStart], datagram[offerStart:]
+	}
 	decoded.sender = wire.NodeID(binary.BigEndian.Uint16(datagram[2:]))
 	headerSize := sealedHeaderSize
 	switch decoded.kind {

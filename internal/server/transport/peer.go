@@ -27,10 +27,11 @@ type peer struct {
 	isReady bool
 	// hasNewFrames is set if a frame was queued after the last hello.
 	hasNewFrames bool
-	lastHelloAt  time.Duration
-	// retryInterval is the time from lastHelloAt to a retransmission. A datagram from the peer resets it.
-	retryInterval time.Duration
-	responses     responseTracker
+	// hasRepeatedHello is set by a hello that no new frame has caused. A datagram from the peer resets it.
+	hasRepeatedHello bool
+	lastHelloAt      time.Duration
+	nextOfferAt      time.Duration
+	responses        responseTracker
 
 	outbound    *outboundStream
 	connections []*streamConnection

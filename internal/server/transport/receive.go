@@ -66,7 +66,9 @@ func (r *receiver) handleDatagram(datagram []byte, source netip.AddrPort) {
 	case received.kind == packetHello:
 		r.answerHello(r.replies, p, &received, r.now)
 	case received.kind == packetOffer && p.isChallengeEchoed(&received):
-		r.completeHandshake(p, &received, r.now)
+		if s := r.completeHandshake(p, decodeHandshakeBlock(received.handshake), r.now); s != nil {
+			r.scheduleReply(p, s)
+		}
 	case received.kind == packetOffer:
 		r.counters.addDrops(DropUnknownSession, 1)
 	case received.isReturned:
@@ -80,14 +82,12 @@ func (r *receiver) handleSealedPacket(p *peer, received *packet, datagram []byte
 	s := p.findSession(received.sessionID)
 	if s == nil && !p.isChallengeEchoed(received) {
 		r.counters.addDrops(DropUnknownSession, 1)
-		returned := appendPacketPrefix(r.replies.getBuffer(), received.kind|packetReturnedFlag, r.nodeID)
-		r.replies.addDatagram(append(returned, datagram[packetPrefixSize:]...), p, r.now)
-		r.sender.sentCounts[kindReturned]++
+		r.returnDatagram(r.replies, p, datagram, r.now)
 		return
 	}
 	isNewSession := s == nil
 	if isNewSession {
-		if s = r.completeHandshake(p, received, r.now); s == nil {
+		if s = r.completeHandshake(p, decodeHandshakeBlock(received.handshake), r.now); s == nil {
 			return
 		}
 	}
@@ -113,7 +113,7 @@ func (r *receiver) handleSealedPacket(p *peer, received *packet, datagram []byte
 // confirmSession records that the peer has s.
 func (r *receiver) confirmSession(p *peer, s *session) {
 	s.unconfirmedBlock = nil
-	p.retryInterval, p.responses = 0, responseTracker{}
+	p.hasRepeatedHello, p.responses = false, responseTracker{}
 	if s == p.current && r.now-s.createdAt > previousSessionLifetime {
 		p.previous = nil
 	}
@@ -167,6 +167,9 @@ func (r *receiver) handleReturnedPacket(p *peer, returned *packet) {
 	}
 	p.responses = responseTracker{}
 	r.visitFrames(bytes.Clone(plaintext), func(decoded frame) { r.enqueueFrame(p, decoded) })
+	if returned.offer != nil && len(p.queue) > 0 && !p.current.canSend() {
+		r.acceptReturnedOffer(p, returned, r.now)
+	}
 }
 
 func (r *receiver) visitFrames(plaintext []byte, visit func(frame)) {

@@ -96,7 +96,9 @@ func (t *Transport) routeMessage(message outboundMessage) {
 		t.sender.nextMessageID++
 		t.sender.retained.addMessage(message, t.sender.nextMessageID, t.getTime())
 		for index := range env.GetFragmentCount(len(message.payload)) {
-			t.enqueueFrame(p, getFragment(message.payload, t.sender.nextMessageID, index))
+			fragment := getFragment(message.payload, t.sender.nextMessageID, index)
+			fragment.messageKind = wire.GetMessageKind(message.payload)
+			t.enqueueFrame(p, fragment)
 		}
 	default:
 		t.enqueueStreamMessage(p, message.payload)
