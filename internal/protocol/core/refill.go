@@ -33,7 +33,7 @@ func (n *Node) startRefill(genesis *wire.Genesis) error {
 		n.markRefilled()
 	default:
 		for offset := range n.directory.GetShardCount() {
-			n.refiller.RefillShard(wire.ShardID(offset + 1))
+			n.refiller.RefillShard(wire.ShardID(offset+1), "the data directory is new or upgraded")
 		}
 		// Each shard now has its own flag on the disk, so a restart repeats only the unfinished shards.
 		if !n.hasNewDisk {

@@ -90,10 +90,19 @@ func NewRefiller(endpoint *rpc.Endpoint, shards *directory.Directory, objects *p
 }
 
 // RefillShard restores every copy that a reference of shard lists on this node, unless that refill is running.
-func (r *Refiller) RefillShard(shard wire.ShardID) {
+// cause is for the log.
+func (r *Refiller) RefillShard(shard wire.ShardID, cause string) {
 	if s := r.scans[shard]; s == nil || s.purpose != purposeRefill {
-		r.addRanges(shard, purposeRefill, allKeys)
+		r.addRefill(shard, cause, allKeys)
 	}
+}
+
+// addRefill is addRanges with purposeRefill. It logs the cause if no other refill is running.
+func (r *Refiller) addRefill(shard wire.ShardID, cause string, ranges ...wire.KeyRange) {
+	if r.refillCount == 0 && len(ranges) > 0 {
+		r.endpoint.Logger.Warn("the node checks its copies, and refills the missing ones from its peers", "cause", cause, "first_shard", shard)
+	}
+	r.addRanges(shard, purposeRefill, ranges...)
 }
 
 // IsStalled reports that all that remains of the refill has been unreachable for several passes.
@@ -114,8 +123,12 @@ func (r *Refiller) ListRefillingShards() (shards []wire.ShardID) {
 // compareSequence takes this node's committed copy sequence in shard. If the disk is behind, it also repeats the key
 // ranges that a running refill has completed.
 func (r *Refiller) compareSequence(shard wire.ShardID, committed uint64) {
+	cause := "the data directory lacks committed copies: it is an old image, or has lost synced writes"
+	if r.objects.IsVerified(shard) {
+		cause = "copies of an earlier process were committed after those of this one, which the shard cannot tell from an old image"
+	}
 	if r.objects.VerifySequence(shard, committed) {
-		r.addRanges(shard, purposeRefill, allKeys)
+		r.addRefill(shard, cause, allKeys)
 	}
 }
 
@@ -123,7 +136,7 @@ func (r *Refiller) compareSequence(shard wire.ShardID, committed uint64) {
 func (r *Refiller) refillDamagedShards(firstKey, lastKey []byte) {
 	for offset := range r.directory.GetShardCount() {
 		if shard := wire.ShardID(offset + 1); pstore.OverlapsShard(firstKey, lastKey, shard) {
-			r.addRanges(shard, purposeRefill, allKeys)
+			r.addRefill(shard, "the disk has damaged blocks", allKeys)
 		}
 	}
 }
@@ -164,7 +177,6 @@ func (r *Refiller) addRanges(shard wire.ShardID, reason purpose, ranges ...wire.
 	}
 	if reason == purposeRefill && s.purpose != purposeRefill {
 		if r.refillCount++; r.refillCount == 1 {
-			r.endpoint.Logger.Warn("the data directory is new, upgraded or an old image: the node checks its copies, and refills them from its peers")
 			r.stall.reset()
 		}
 		s.earliestPassAt = r.endpoint.Clock.Now() + refillDelay
@@ -241,11 +253,11 @@ func (r *Refiller) restoreBatch(s *scan, inventory *wire.InventoryReply) {
 
 // retryRanges turns a repeat into a refill, because its ranges may now lack a copy for long.
 func (r *Refiller) retryRanges(s *scan, ranges ...wire.KeyRange) {
-	reason := s.purpose
-	if reason == purposeRepeat {
-		reason = purposeRefill
+	if s.purpose == purposeRepeat {
+		r.addRefill(s.shard, "the last pass of an earlier refill has failed", ranges...)
+	} else {
+		r.addRanges(s.shard, s.purpose, ranges...)
 	}
-	r.addRanges(s.shard, reason, ranges...)
 }
 
 func (r *Refiller) finishScan(s *scan) {

@@ -135,7 +135,7 @@ func (v *Verifier) verifyShard(shard wire.ShardID, done func(isAnswered bool)) {
 			v.refiller.compareSequence(shard, committed.Sequence)
 		}
 		if v.objects.NeedsRefill(shard) {
-			v.refiller.RefillShard(shard)
+			v.refiller.RefillShard(shard, "an earlier process has not finished its refill")
 		}
 		done(committed != nil)
 	})
