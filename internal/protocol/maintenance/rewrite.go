@@ -153,11 +153,11 @@ func (m *Maintainer) serveRewrite(caller rpc.Caller, view *wire.View, reply wire
 
 func (m *Maintainer) handleRewrite(caller rpc.Caller, request *wire.RewriteRequest) {
 	m.serveRewrite(caller, &request.View, &wire.Acknowledgement{}, func(r *rewrite, done func(error)) {
-		// A relocation has several deletions for each holder, while a flush shares notices only with other flushes.
-		if request.Relocation.IsZero() {
+		// The deletions of a flush share notices only with those of other jobs, and so do those of a relocation in a large cluster.
+		if request.Relocation.IsZero() || request.IsDeferrable {
 			r.collector = caller.Node
 		}
-		r.relocateValues(request.Relocation, func(isComplete bool) {
+		r.relocateValues(request.Relocation, request.IsDeferrable, func(isComplete bool) {
 			r.commitPages(func(err error) {
 				switch {
 				case err != nil:

@@ -260,6 +260,8 @@ func (m *Maintainer) startJob(s *schedule, state *index.State, page *wire.Page, 
 		return
 	}
 	request := &wire.RewriteRequest{View: *m.getJobView(s, state, page), Relocation: relocation}
+	// A schedule that needs over half of its jobs cannot afford longer ones.
+	request.IsDeferrable = relocation == everyValue && s.relocationCount < maxRelocationJobs/2 && !m.bundlesCopies()
 	markBusy := func(duration time.Duration) {
 		for _, page := range request.View.Pages {
 			s.busyUntil[page.Object.Seed] = m.endpoint.Clock.Now() + duration

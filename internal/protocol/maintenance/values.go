@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
@@ -12,6 +13,10 @@ import (
 
 // valueBatchSize bounds the bytes of the values whose puts start together, and so share datagrams and syncs.
 const valueBatchSize = 48 << 10
+
+// putSpreadDuration is the time over which the puts of a batch start, if they may wait for a sync and share no datagrams.
+// Together they are about 1,000 datagrams, behind which the node's reads would queue.
+const putSpreadDuration = 250 * time.Millisecond
 
 // maxCopyDuration lets a relocation commit its copies within relocateTimeout, after which a flush may replace its page.
 const maxCopyDuration = 4 * stepTimeout
@@ -45,6 +50,11 @@ func selectBatches(records []wire.Record, isSelected func(*wire.Record) bool) (b
 	return batches
 }
 
+// bundlesCopies reports that the cluster is small enough for the puts of one batch to share holders.
+func (m *Maintainer) bundlesCopies() bool {
+	return len(m.directory.Catalog.Roster.Order) <= maxBundlingNodeCount
+}
+
 // putValues stores each value around the roots of its key, makes its record refer to it, and adds it to copies. done
 // receives the references that were replaced, also after an error.
 func (m *Maintainer) putValues(operation pstore.Operation, records []*wire.Record, values [][]byte, copies *newCopies, done func(replaced []*wire.Reference, err error)) {
@@ -52,7 +62,7 @@ func (m *Maintainer) putValues(operation pstore.Operation, records []*wire.Recor
 		operation.SyncDelay = max(operation.SyncDelay, pstore.MinSyncDelay)
 	}
 	var replaced []*wire.Reference
-	rpc.RunParallel(len(records), len(records), func(index int, done func(error)) {
+	putValue := func(index int, done func(error)) {
 		record := records[index]
 		m.objects.Put(operation, record.Key, values[index], func(reference *wire.Reference, sequences []wire.CopySequence, err error) {
 			if err == nil {
@@ -64,6 +74,14 @@ func (m *Maintainer) putValues(operation pstore.Operation, records []*wire.Recor
 			}
 			done(err)
 		})
+	}
+	isSpread := operation.SyncDelay > pstore.MinSyncDelay && !m.bundlesCopies()
+	rpc.RunParallel(len(records), len(records), func(index int, done func(error)) {
+		if isSpread {
+			m.endpoint.Clock.RunAfter(putSpreadDuration*time.Duration(index)/time.Duration(len(records)), func() { putValue(index, done) })
+		} else {
+			putValue(index, done)
+		}
 	}, func(err error) { done(replaced, err) })
 }
 
@@ -87,7 +105,7 @@ func (r *rewrite) isOffRoots(record *wire.Record) bool {
 
 // relocateValues copies, under fresh seeds, the values that limit selects or that are off their roots. A
 // value that cannot be copied now keeps its reference, so one blocked value does not expose the others.
-func (r *rewrite) relocateValues(limit wire.PlacementLimit, done func(isComplete bool)) {
+func (r *rewrite) relocateValues(limit wire.PlacementLimit, isDeferrable bool, done func(isComplete bool)) {
 	bounds := r.maintainer.directory.GetPlacementBounds()
 	batches := selectBatches(r.records, func(record *wire.Record) bool {
 		return record.Value != nil && (limit.Selects(record.Value.Epoch, bounds.Correct(record.Value.PlacedAt)) || r.isOffRoots(record))
@@ -102,7 +120,12 @@ func (r *rewrite) relocateValues(limit wire.PlacementLimit, done func(isComplete
 			return
 		}
 		r.fetchValues(batches[(first+index)%len(batches)], func(records []*wire.Record, values [][]byte) {
-			r.maintainer.putValues(r.maintainer.newOperation(r.view.Shard), records, values, &r.copies, func(replaced []*wire.Reference, err error) {
+			operation := r.maintainer.newOperation(r.view.Shard)
+			// The delays of successive batches would add up to maxCopyDuration.
+			if isDeferrable && len(batches) <= r.parallelism {
+				operation.SyncDelay = valueOffloadSyncDelay
+			}
+			r.maintainer.putValues(operation, records, values, &r.copies, func(replaced []*wire.Reference, err error) {
 				if r.superseded = append(r.superseded, replaced...); err != nil {
 					r.copyFailureCount++
 				}

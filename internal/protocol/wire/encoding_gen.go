@@ -10502,8 +10502,8 @@ func (z *Result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RewriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.View.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "View")
@@ -10514,6 +10514,7 @@ func (z *RewriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Relocation")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsDeferrable)
 	return
 }
 
@@ -10525,8 +10526,8 @@ func (z *RewriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.View.UnmarshalMsg(bts)
@@ -10539,13 +10540,18 @@ func (z *RewriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Relocation")
 		return
 	}
+	z.IsDeferrable, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsDeferrable")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RewriteRequest) Msgsize() (s int) {
-	s = 1 + z.View.Msgsize() + z.Relocation.Msgsize()
+	s = 1 + z.View.Msgsize() + z.Relocation.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -162,6 +162,8 @@ type RewriteRequest struct {
 	View View
 	// Relocation selects the values to copy under fresh seeds. It is zero for a flush.
 	Relocation PlacementLimit
+	// IsDeferrable lets a relocation take about a second longer, for fewer syncs and datagrams.
+	IsDeferrable bool
 }
 
 // StatusRequest asks a member for its ShardStatus.
