@@ -40,6 +40,8 @@ type Firewall struct {
 	input      *nftables.Chain
 	output     *nftables.Chain
 	peerLoss   *nftables.Chain
+	// These precede all other chains. A queue on output would make a send fail when it is full.
+	sourceLink, destinationLink *nftables.Chain
 	// zoneDelay follows all other chains, so that it queues no packet that they drop.
 	zoneIsolation, zoneDelay *nftables.Chain
 	sets                     map[ruleKey]*nftables.Set
@@ -68,6 +70,9 @@ func Open() (*Firewall, error) {
 		input:    addChain("input", nftables.ChainHookInput, nftables.ChainPriorityFilter),
 		output:   addChain("output", nftables.ChainHookOutput, nftables.ChainPriorityFilter),
 		peerLoss: addChain("peer_loss", nftables.ChainHookInput, nftables.ChainPriorityFilter),
+
+		sourceLink:      addChain("source_link", nftables.ChainHookPrerouting, nftables.ChainPriorityMangle),
+		destinationLink: addChain("destination_link", nftables.ChainHookInput, nftables.ChainPriorityMangle),
 
 		// The isolation follows the delay, so it also drops the packets in transit. Otherwise every zone would get the last
 		// entries of a lost leader, and no read would wait for an election.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
-	"github.com/google/nftables/xt"
 	"golang.org/x/sys/unix"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
@@ -16,17 +15,9 @@ import (
 // QueueZoneTraffic sends the packets from the nodes and clients of one zone to those of another to a netfilter queue,
 // until Close. Blocked packets are dropped before that.
 func (f *Firewall) QueueZoneTraffic(sourceZone, destinationZone int, queueNumber uint16) error {
-	// More kernels have the NFQUEUE target of xtables than the queue statement of nftables.
-	// Its argument is the queue number, padded to 8 bytes.
-	argument := make(xt.Unknown, 8)
-	binary.NativeEndian.PutUint16(argument, queueNumber)
-	target := &expr.Target{Name: "NFQUEUE", Info: &argument}
 	f.connection.AddRule(&nftables.Rule{Table: f.table, Chain: f.zoneDelay, Exprs: append(slices.Concat(
-		matchZone(sourceAddressOffset, expr.CmpOpEq, sourceZone), matchZone(destinationAddressOffset, expr.CmpOpEq, destinationZone)), target)})
-	if err := f.connection.Flush(); err != nil {
-		return fmt.Errorf("apply the nftables rule for queue %d, which needs CONFIG_NFT_COMPAT and the NFQUEUE target: %w", queueNumber, err)
-	}
-	return nil
+		matchZone(sourceAddressOffset, expr.CmpOpEq, sourceZone), matchZone(destinationAddressOffset, expr.CmpOpEq, destinationZone)), newQueueTarget(queueNumber))})
+	return f.applyQueueRules(queueNumber)
 }
 
 // SetIsolatedZones drops every packet that enters or leaves one of zones, in one transaction. Inside such a zone,

@@ -1,12 +1,14 @@
-// Package packetdelay delays the packets that firewall rules send to netfilter queues, for kernels without netem.
+// Package packetdelay delays the packets that firewall rules send to netfilter queues, for kernels without netem. A Delayer
+// adds a constant delay, and a Link limits the rate.
 //
-// All packets of a queue have the same delay, so one system call releases all that are due, and no payload leaves
+// The packets of a queue stay in order, so one system call releases all that are due, and no payload leaves
 // the kernel. See journal/zones-in-the-harness.md.
 package packetdelay
 
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 )
 
@@ -51,7 +53,7 @@ type Delayer struct {
 
 // AddQueue binds the netfilter queue with the given number. Call it before Run, and before a rule refers to the queue.
 func (d *Delayer) AddQueue(number uint16, delay time.Duration) error {
-	queue, err := openKernelQueue(number)
+	queue, err := openKernelQueue(number, math.MaxInt32)
 	if err == nil {
 		d.queues = append(d.queues, &delayedQueue{kernelQueue: queue, delay: delay})
 	}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"syscall"
 
 	"github.com/mdlayher/netlink"
@@ -39,19 +38,19 @@ type kernelQueue struct {
 	lastID uint32
 }
 
-func openKernelQueue(number uint16) (*kernelQueue, error) {
+func openKernelQueue(number uint16, maxLength uint32) (*kernelQueue, error) {
 	connection, err := netlink.Dial(unix.NETLINK_NETFILTER, nil)
 	if err != nil {
 		return nil, err
 	}
 	queue := &kernelQueue{number: number, connection: connection}
-	if err := queue.bindSocket(); err != nil {
+	if err := queue.bindSocket(maxLength); err != nil {
 		return nil, errors.Join(fmt.Errorf("bind netfilter queue %d, which needs CONFIG_NETFILTER_NETLINK_QUEUE: %w", number, err), connection.Close())
 	}
 	return queue, nil
 }
 
-func (q *kernelQueue) bindSocket() (err error) {
+func (q *kernelQueue) bindSocket(maxLength uint32) (err error) {
 	if q.socket, err = q.connection.SyscallConn(); err != nil {
 		return err
 	}
@@ -63,7 +62,7 @@ func (q *kernelQueue) bindSocket() (err error) {
 	message, err := q.buildMessage(messageConfig, netlink.Acknowledge, []netlink.Attribute{
 		{Type: attributeCommand, Data: []byte{commandBind, 0, 0, 0}},
 		{Type: attributeParameters, Data: []byte{0, 0, 0, 0, copyMetadata}},
-		{Type: attributeMaxLength, Data: binary.BigEndian.AppendUint32(nil, math.MaxInt32)},
+		{Type: attributeMaxLength, Data: binary.BigEndian.AppendUint32(nil, maxLength)},
 		{Type: attributeFlagMask, Data: flags},
 		{Type: attributeFlags, Data: flags},
 	})

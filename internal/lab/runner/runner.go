@@ -100,6 +100,9 @@ func Run(parent context.Context, options Options) (err error) {
 	if len(options.Scenario.Zones) > 0 && options.Topology.IsMultiMachine() {
 		return errors.New("a scenario with zones needs a single machine, because each zone has its own loopback addresses")
 	}
+	if options.Scenario.Network.Links != nil && options.Topology.IsMultiMachine() {
+		return errors.New("a scenario with network.links needs a single machine, because each node needs its own address")
+	}
 	if options.Scenario.Upgrade != nil && options.Topology.IsMultiMachine() {
 		return errors.New("a scenario with upgrade needs a single machine, because one process restarts all nodes")
 	}
@@ -124,7 +127,7 @@ func Run(parent context.Context, options Options) (err error) {
 		}
 	}()
 	for _, setUp := range []func(context.Context) error{
-		r.openRecord, r.startValidityMonitor, r.createCluster, r.configureClientTLS, r.openFirewall, r.startZoneDelays,
+		r.openRecord, r.startValidityMonitor, r.createCluster, r.configureClientTLS, r.openFirewall, r.startZoneDelays, r.startLinks,
 		r.createGenerator, r.startClockMeasurement, r.waitForStart, r.startNodes, r.startScrapes, r.startSeries,
 	} {
 		if err := setUp(ctx); err != nil {
@@ -205,7 +208,7 @@ func (r *runner) configureClientTLS(context.Context) (err error) {
 }
 
 func (r *runner) openFirewall(context.Context) (err error) {
-	if len(r.Scenario.Attacks) == 0 && r.Scenario.Probing == nil && r.Scenario.Network.PeerLossPercent == 0 && len(r.Scenario.Zones) == 0 {
+	if s := r.Scenario; len(s.Attacks) == 0 && s.Probing == nil && s.Network.PeerLossPercent == 0 && s.Network.Links == nil && len(s.Zones) == 0 {
 		return nil
 	}
 	if r.firewall, err = firewall.Open(); err == nil {

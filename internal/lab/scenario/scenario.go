@@ -84,6 +84,7 @@ type Network struct {
 	PeerLossPercent int `yaml:"peer_loss_percent"`
 	// ClientRoundTrip is added between the clients and the nodes.
 	ClientRoundTrip time.Duration `yaml:"client_round_trip"`
+	Links           *Links        `yaml:"links"`
 }
 
 // Schedule gives the length of the phases. On one machine Startup, Preload, Snapshot, Calibration and Rotation are

@@ -44,6 +44,9 @@ func validate(s *Scenario, root *yaml.Node) error {
 	v.enter("cluster").validateCluster(s.Cluster)
 	requireRange(v, "network.peer_loss_percent", s.Network.PeerLossPercent, 0, 99)
 	v.requireDuration("network.client_round_trip", s.Network.ClientRoundTrip, 0)
+	if links := s.Network.Links; links != nil {
+		v.enter("network").enter("links").validateLinks(*links, s.NodeCount)
+	}
 	v.validateZones(s)
 	v.validateUpgrade(s)
 	v.enter("schedule").validateSchedule(s.Schedule)
