@@ -9,113 +9,131 @@ import (
 )
 
 const (
-	// Each node's limit on idle connections is its share of idleConnectionBudget, but at least minIdleLimit. The
-	// budget leaves descriptors for new clients after an overload.
-	idleConnectionBudget, minIdleLimit = 8192, 1
+	// connectionBudget leaves descriptors for new clients and for the attempts of an overload.
+	connectionBudget = 12288
 	// idleTimeout is shorter than a node's, so that a request rarely meets a closing connection.
-	idleTimeout = 50 * time.Second
+	idleTimeout = 55 * time.Second
 	// maxDialDuration is longer than any client waits.
 	maxDialDuration = time.Minute
 )
 
-// Pool lets thousands of clients keep connections to the nodes with few descriptors. It never queues or limits
-// requests, and tells no client of another's failures. It is safe for concurrent use.
+// Pool lets thousands of clients keep more connections than the process has descriptors. Each dial of a client opens a real
+// connection, and up to connectionBudget as many stay open as the clients hold. Beyond that, clients share them. The pool never queues
+// or limits requests, and tells no client of another's failures. It is safe for concurrent use.
 type Pool struct {
-	dialer    *Dialer
-	idleLimit int
+	dialer *Dialer
+	// budget is a limit only for the nodes that have more than fairShare idle connections.
+	budget, fairShare      int64
+	openCount, redialCount atomic.Int64
 	// nodes maps an address to its *nodePool.
-	nodes       sync.Map
-	redialCount atomic.Int64
+	nodes sync.Map
 }
 
-// NewPool returns an empty pool for a cluster of nodeCount nodes.
-func NewPool(dialer *Dialer, nodeCount int) *Pool {
-	return &Pool{dialer: dialer, idleLimit: max(idleConnectionBudget/nodeCount, minIdleLimit)}
+// NewPool returns an empty pool for a cluster of nodeCount nodes. Its budget is connectionBudget over budgetDivisor.
+func NewPool(dialer *Dialer, nodeCount, budgetDivisor int) *Pool {
+	budget := int64(connectionBudget / budgetDivisor)
+	return &Pool{dialer: dialer, budget: budget, fairShare: max(budget/int64(nodeCount), 1)}
 }
 
 // DialContext returns a virtual connection for plain HTTP/1.1 requests, one at a time, each with a deadline. It occupies
-// a real connection, which has the dialer's TLS, only from a request until the caller clears that deadline.
+// a real connection, which has the dialer's TLS, only until the caller clears that deadline.
 func (p *Pool) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
 	stored, isFound := p.nodes.Load(address)
 	if !isFound {
-		stored, _ = p.nodes.LoadOrStore(address, &nodePool{redialCount: &p.redialCount, dialer: p.dialer, idleLimit: p.idleLimit, address: address})
+		stored, _ = p.nodes.LoadOrStore(address, &nodePool{pool: p, address: address})
 	}
 	node := stored.(*nodePool)
-	// A client concludes from a completed dial that the node is reachable, so the dial needs a real connection.
-	connection, err := node.acquireConnection(ctx, time.Now().Add(maxDialDuration))
+	connection, err := node.dialConnection(ctx, time.Now().Add(maxDialDuration))
 	if err != nil {
 		return nil, err
 	}
-	node.releaseConnection(connection)
-	p.dialer.AttemptCount.Add(-1) // The first request counts the attempt.
-	return &virtualConnection{node: node}, nil
+	node.countVirtualConnections(1)
+	return &virtualConnection{node: node, borrowed: connection}, nil
 }
 
-// TakeRedialCount returns the dials since its last call that found no idle connection.
+// TakeRedialCount returns the dials since its last call that no client has made: a request found every shared connection busy.
 func (p *Pool) TakeRedialCount() int64 { return p.redialCount.Swap(0) }
-
-// Close closes the idle connections.
-func (p *Pool) Close() {
-	for _, node := range p.nodes.Range {
-		node.(*nodePool).closeIdleConnections()
-	}
-}
 
 type idleConnection struct {
 	net.Conn
 	releasedAt time.Time
 }
 
-// nodePool holds the idle connections to one node, oldest first.
+// nodePool holds the connections to one node. It uses them in turn, so that none expires while the clients hold as many.
 type nodePool struct {
-	dialer      *Dialer
-	idleLimit   int
-	address     string
-	redialCount *atomic.Int64
-	mutex       sync.Mutex
-	idle        []idleConnection
+	pool    *Pool
+	address string
+	mutex   sync.Mutex
+	// idle has the oldest connection first.
+	idle                    []idleConnection
+	openCount, virtualCount int
 }
 
-func (n *nodePool) acquireConnection(ctx context.Context, deadline time.Time) (net.Conn, error) {
+func (n *nodePool) dialConnection(ctx context.Context, deadline time.Time) (net.Conn, error) {
+	connection, err := n.pool.dialer.DialNode(ctx, n.address, deadline)
+	if err == nil {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.openCount++
+		n.pool.openCount.Add(1)
+	}
+	return connection, err
+}
+
+func (n *nodePool) acquireConnection(deadline time.Time) (net.Conn, error) {
 	if connection := n.takeIdleConnection(); connection != nil {
-		n.dialer.AttemptCount.Add(1)
+		n.pool.dialer.AttemptCount.Add(1)
 		return connection, nil
 	}
-	n.redialCount.Add(1)
-	return n.dialer.DialNode(ctx, n.address, deadline)
+	n.pool.redialCount.Add(1)
+	return n.dialConnection(context.Background(), deadline)
 }
 
 func (n *nodePool) takeIdleConnection() net.Conn {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for len(n.idle) > 0 && time.Since(n.idle[0].releasedAt) > idleTimeout {
-		n.closeOldestConnection()
-	}
-	if len(n.idle) == 0 {
+	if n.closeSurplus(); len(n.idle) == 0 {
 		return nil
 	}
-	newest := n.idle[len(n.idle)-1]
-	n.idle = n.idle[:len(n.idle)-1]
-	return newest.Conn
+	oldest := n.idle[0]
+	n.idle = n.idle[1:]
+	return oldest.Conn
 }
 
 func (n *nodePool) releaseConnection(connection net.Conn) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.idle = append(n.idle, idleConnection{connection, time.Now()}); len(n.idle) > n.idleLimit {
-		n.closeOldestConnection()
-	}
+	n.idle = append(n.idle, idleConnection{connection, time.Now()})
+	n.closeSurplus()
 }
 
-func (n *nodePool) closeIdleConnections() {
+// discardConnection closes a connection that is not idle.
+func (n *nodePool) discardConnection(connection net.Conn) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for len(n.idle) > 0 {
-		n.closeOldestConnection()
+	n.closeConnection(connection)
+}
+
+func (n *nodePool) countVirtualConnections(delta int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.virtualCount += delta
+	n.closeSurplus()
+}
+
+// closeSurplus needs the mutex.
+func (n *nodePool) closeSurplus() {
+	for ; len(n.idle) > 0; n.idle = n.idle[1:] {
+		isOverBudget := n.pool.openCount.Load() > n.pool.budget && int64(len(n.idle)) > n.pool.fairShare
+		if !isOverBudget && n.openCount <= n.virtualCount && time.Since(n.idle[0].releasedAt) <= idleTimeout {
+			return
+		}
+		n.closeConnection(n.idle[0].Conn)
 	}
 }
 
-func (n *nodePool) closeOldestConnection() {
-	_ = n.idle[0].Close() // An idle connection has no data to lose.
-	n.idle = n.idle[1:]
+func (n *nodePool) closeConnection(connection net.Conn) {
+	_ = connection.Close() // It is idle, or its exchange has been abandoned.
+	n.openCount--
+	n.pool.openCount.Add(-1)
 }

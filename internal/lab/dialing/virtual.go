@@ -1,7 +1,6 @@
 package dialing
 
 import (
-	"context"
 	"errors"
 	"io"
 	"net"
@@ -9,7 +8,7 @@ import (
 	"time"
 )
 
-// virtualConnection borrows a pooled connection at a write, and returns it when its deadline is cleared. The client
+// virtualConnection has a real connection from its dial or from a write, and returns it when its deadline is cleared. The client
 // does that once it has read a whole response, so no second parser has to find the end of the response.
 type virtualConnection struct {
 	node *nodePool
@@ -18,6 +17,7 @@ type virtualConnection struct {
 	deadline time.Time
 	// borrowed is nil between exchanges.
 	borrowed net.Conn
+	isClosed bool
 }
 
 func (c *virtualConnection) Write(data []byte) (int, error) {
@@ -31,8 +31,11 @@ func (c *virtualConnection) Write(data []byte) (int, error) {
 func (c *virtualConnection) borrowConnection() (_ net.Conn, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.isClosed {
+		return nil, net.ErrClosed
+	}
 	if c.borrowed == nil {
-		if c.borrowed, err = c.node.acquireConnection(context.Background(), c.deadline); err == nil {
+		if c.borrowed, err = c.node.acquireConnection(c.deadline); err == nil {
 			err = c.borrowed.SetDeadline(c.deadline)
 		}
 	}
@@ -63,14 +66,19 @@ func (c *virtualConnection) SetDeadline(deadline time.Time) error {
 	return err
 }
 
-// Close closes the real connection of an exchange that is incomplete.
+// Close also closes a real connection, unless the node has fewer than its clients hold.
 func (c *virtualConnection) Close() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.borrowed == nil {
+	if c.isClosed {
 		return nil
 	}
-	return c.borrowed.Close()
+	if c.borrowed != nil {
+		c.node.discardConnection(c.borrowed)
+	}
+	c.borrowed, c.isClosed = nil, true
+	c.node.countVirtualConnections(-1)
+	return nil
 }
 
 func (c *virtualConnection) SetReadDeadline(time.Time) error  { return errors.ErrUnsupported }

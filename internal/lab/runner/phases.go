@@ -221,15 +221,9 @@ func (r *runner) readFinalState(ctx context.Context) error {
 	for name, count := range r.generator.GetCounts() {
 		r.record.AddCount(name, count)
 	}
-	// An unresolvable write must leave time for the reads.
-	resolveContext, cancel := context.WithTimeout(ctx, time.Until(r.phaseEnd)/2)
-	defer cancel()
-	resolvedCount, err := r.generator.ResolveUnknownWrites(resolveContext)
+	resolvedCount, err := r.generator.ReadFinalState(ctx)
 	r.record.AddCount("unknown writes resolved after the load", resolvedCount)
-	if err != nil {
-		err = fmt.Errorf("resolve unknown writes: %w", err)
-	}
-	return errors.Join(err, r.generator.ReadFinalState(ctx))
+	return err
 }
 
 // signalNodes sends signal to the local nodes whose ID is less than nodeCount.

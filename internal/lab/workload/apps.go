@@ -79,7 +79,7 @@ type readerApps struct {
 func newReaderApps(config Config, zone int) *readerApps {
 	dialer := config.newZoneDialer(zone)
 	apps := &readerApps{
-		dialer: dialer, pool: dialing.NewPool(dialer, len(config.Endpoints)*config.getZoneCount()),
+		dialer: dialer, pool: dialing.NewPool(dialer, len(config.Endpoints), config.getZoneCount()),
 		unpooled: newAppFactory(config, client.Config{
 			ClusterID: config.ClusterID, Endpoints: config.Endpoints, TLSConfig: config.TLSConfig,
 			DialContext: dialer.DialContext, DisableKeepAlives: true,
@@ -89,7 +89,7 @@ func newReaderApps(config Config, zone int) *readerApps {
 	return apps
 }
 
-// replaceApps keeps the pooled connections. No read may be in progress.
+// replaceApps requires that no read is in progress.
 func (a *readerApps) replaceApps(config Config) {
 	a.pooled.close()
 	a.reconnecting.close()
@@ -102,7 +102,6 @@ func (a *readerApps) replaceApps(config Config) {
 func (a *readerApps) close() {
 	a.pooled.close()
 	a.reconnecting.close()
-	a.pool.Close()
 }
 
 // appRead is one read of the load.

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"slices"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -9,7 +10,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
-func TestPooledAppsReturnTheirConnectionAfterEachRead(t *testing.T) {
+func TestPooledAppsKeepTheirConnections(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set(publicapi.RequestIDHeader, request.Header.Get(publicapi.RequestIDHeader))
 		writer.Header().Set("ETag", `"5"`)
@@ -19,14 +20,15 @@ func TestPooledAppsReturnTheirConnectionAfterEachRead(t *testing.T) {
 	defer server.Close()
 	generator, _ := createGenerator(t, "{}", server.URL)
 	sourceAddresses := map[string]bool{}
-	for _, app := range generator.readers[0].pooled {
+	apps := generator.readers[0].pooled
+	for _, app := range slices.Concat(apps, apps, apps) {
 		item, err := app.Get(t.Context(), "key")
 		if err != nil {
 			t.Fatal(err)
 		}
 		sourceAddresses[string(item.Value)] = true
 	}
-	if limit := 1 + generator.GetCounts()["client hedges"]; len(sourceAddresses) > limit {
-		t.Errorf("consecutive reads used %d connections, expected at most %d", len(sourceAddresses), limit)
+	if limit := len(apps) + generator.GetCounts()["client hedges"]; len(sourceAddresses) < len(apps) || len(sourceAddresses) > limit {
+		t.Errorf("three reads of each app used %d connections, expected %d to %d", len(sourceAddresses), len(apps), limit)
 	}
 }

@@ -136,15 +136,53 @@ func (g *Generator) ResolveUnknownWrites(ctx context.Context) (int, error) {
 	return int(resolvedCount.Load()), err
 }
 
-// ReadFinalState reads every key that this generator wrote after the preload, and the sweep's sample of the
-// others, until each has an answer.
-func (g *Generator) ReadFinalState(ctx context.Context) error {
-	g.mutex.Lock()
-	keys := slices.AppendSeq(g.sampleKeys(g.config.Scenario.Keys.SweepCount), maps.Keys(g.writtenKeys))
-	g.mutex.Unlock()
-	slices.Sort(keys)
-	keys = slices.Compact(keys)
-	return g.runBatch(ctx, len(keys), func(index int, random *rand.Rand) error {
-		return g.readKey(ctx, g.pickReaders(random).pooled.pickClient(random), keys[index], history.PhaseFinalRead, time.Now())
+// ReadFinalState calls ResolveUnknownWrites, and returns its count. It reads every key that this generator wrote after the preload,
+// and the sweep's sample of the others, until each has an answer. Only the keys of unknown writes wait for the resolution.
+func (g *Generator) ReadFinalState(ctx context.Context) (resolvedCount int, err error) {
+	random := g.newRandom(streamBatch)
+	unknownKeys, writtenKeys, sampledKeys := g.listFinalKeys()
+	readKeys := func(lists ...[]history.KeyIndex) error {
+		// If the phase ends early, the keys that have been read are then a uniform sample.
+		for _, keys := range lists {
+			random.Shuffle(len(keys), func(first, second int) { keys[first], keys[second] = keys[second], keys[first] })
+		}
+		keys := slices.Concat(lists...)
+		return g.runBatch(ctx, len(keys), func(index int, random *rand.Rand) error {
+			return g.readKey(ctx, g.pickReaders(random).pooled.pickClient(random), keys[index], history.PhaseFinalRead, time.Now())
+		})
+	}
+	var resolution sync.WaitGroup
+	var resolveErr error
+	resolution.Go(func() {
+		resolveContext := ctx
+		// An unresolvable write must leave time for the reads.
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			var cancel context.CancelFunc
+			resolveContext, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+			defer cancel()
+		}
+		if resolvedCount, resolveErr = g.ResolveUnknownWrites(resolveContext); resolveErr != nil {
+			resolveErr = fmt.Errorf("resolve unknown writes: %w", resolveErr)
+		}
 	})
+	err = readKeys(writtenKeys)
+	resolution.Wait()
+	return resolvedCount, errors.Join(resolveErr, cmp.Or(err, readKeys(unknownKeys, sampledKeys)))
+}
+
+// listFinalKeys returns disjoint lists: the keys with an unknown write, the other written ones, and the rest of the sweep's sample.
+func (g *Generator) listFinalKeys() (unknownKeys, writtenKeys, sampledKeys []history.KeyIndex) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	isListed := map[history.KeyIndex]bool{}
+	removeListed := func(keys []history.KeyIndex) []history.KeyIndex {
+		return slices.DeleteFunc(keys, func(key history.KeyIndex) (wasListed bool) {
+			wasListed, isListed[key] = isListed[key], true
+			return wasListed
+		})
+	}
+	for _, write := range g.unknownWrites {
+		unknownKeys = append(unknownKeys, write.operation.Key)
+	}
+	return removeListed(unknownKeys), removeListed(slices.Collect(maps.Keys(g.writtenKeys))), removeListed(g.sampleKeys(g.config.Scenario.Keys.SweepCount))
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
 )
 
+// shardFloodBudgetDivisor leaves descriptors for the legitimate readers.
+const shardFloodBudgetDivisor = 3
+
 // RunShardFlood sends the scenario's shard flood, if it has one, during its window and until ctx ends. The attacker
 // runs ordinary apps, so that its reads reach the shard through every node that is not blocked.
 func (g *Generator) RunShardFlood(ctx context.Context, shardCount int) {
@@ -16,8 +19,7 @@ func (g *Generator) RunShardFlood(ctx context.Context, shardCount int) {
 	if flood == nil {
 		return
 	}
-	pool := dialing.NewPool(g.config.newDialer(g.config.AttackerAddresses), len(g.config.Endpoints))
-	defer pool.Close()
+	pool := dialing.NewPool(g.config.newDialer(g.config.AttackerAddresses), len(g.config.Endpoints), shardFloodBudgetDivisor)
 	apps := createPooledApps(g.config, pool, 0)
 	defer apps.close()
 	presentKeys := g.keys.FindKeysOfHottestShard(0, g.keys.PreloadedCount, shardCount)
