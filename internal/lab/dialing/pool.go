@@ -22,8 +22,8 @@ const (
 // or limits requests, and tells no client of another's failures. It is safe for concurrent use.
 type Pool struct {
 	dialer *Dialer
-	// budget is a limit only for the nodes that have more than fairShare idle connections.
-	budget, fairShare      int64
+	// budget is a limit only for the nodes that have more than minIdleCount idle connections.
+	budget, minIdleCount   int64
 	openCount, redialCount atomic.Int64
 	// nodes maps an address to its *nodePool.
 	nodes sync.Map
@@ -32,7 +32,7 @@ type Pool struct {
 // NewPool returns an empty pool for a cluster of nodeCount nodes. Its budget is connectionBudget over budgetDivisor.
 func NewPool(dialer *Dialer, nodeCount, budgetDivisor int) *Pool {
 	budget := int64(connectionBudget / budgetDivisor)
-	return &Pool{dialer: dialer, budget: budget, fairShare: max(budget/int64(nodeCount), 1)}
+	return &Pool{dialer: dialer, budget: budget, minIdleCount: max(budget/int64(2*nodeCount), 1)}
 }
 
 // DialContext returns a virtual connection for plain HTTP/1.1 requests, one at a time, each with a deadline. It occupies
@@ -70,14 +70,17 @@ type nodePool struct {
 }
 
 func (n *nodePool) dialConnection(ctx context.Context, deadline time.Time) (net.Conn, error) {
+	// A dial in progress has a descriptor too.
+	n.pool.openCount.Add(1)
 	connection, err := n.pool.dialer.DialNode(ctx, n.address, deadline)
-	if err == nil {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		n.openCount++
-		n.pool.openCount.Add(1)
+	if err != nil {
+		n.pool.openCount.Add(-1)
+		return nil, err
 	}
-	return connection, err
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.openCount++
+	return connection, nil
 }
 
 func (n *nodePool) acquireConnection(deadline time.Time) (net.Conn, error) {
@@ -124,7 +127,7 @@ func (n *nodePool) countVirtualConnections(delta int) {
 // closeSurplus needs the mutex.
 func (n *nodePool) closeSurplus() {
 	for ; len(n.idle) > 0; n.idle = n.idle[1:] {
-		isOverBudget := n.pool.openCount.Load() > n.pool.budget && int64(len(n.idle)) > n.pool.fairShare
+		isOverBudget := n.pool.openCount.Load() > n.pool.budget && int64(len(n.idle)) > n.pool.minIdleCount
 		if !isOverBudget && n.openCount <= n.virtualCount && time.Since(n.idle[0].releasedAt) <= idleTimeout {
 			return
 		}

@@ -1,9 +1,9 @@
 package workload
 
 import (
-	"slices"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"testing"
 

@@ -159,6 +159,8 @@ func (g *Generator) TakeStep() (counts series.Counts, notes []string) {
 	for _, readers := range g.readers {
 		counts["dial.shared_pool"] += float64(readers.pool.TakeRedialCount())
 	}
+	_, preventedCount := g.GetReadAttemptCounts()
+	counts["dial.without_descriptor"] = float64(preventedCount - g.readLog.preventedCount.Swap(preventedCount))
 	return counts, notes
 }
 
