@@ -38,7 +38,9 @@ func (w *write) putValue(done func(*wire.Reference, error)) {
 			done(nil, err)
 			return
 		}
-		c.objects.Put(w.operation, c.selectValueName(w.request), w.request.Value, func(reference *wire.Reference, copySequences []wire.CopySequence, err error) {
+		operation := w.operation
+		operation.IsFeedValue = true
+		c.objects.Put(operation, c.selectValueName(w.request), w.request.Value, func(reference *wire.Reference, copySequences []wire.CopySequence, err error) {
 			if err == nil {
 				w.storedValues, w.copySequences = append(w.storedValues, reference), copySequences
 			}

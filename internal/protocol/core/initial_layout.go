@@ -139,6 +139,7 @@ func (b *shardBuilder) placeObject(name string) *wire.Reference {
 	reference := &wire.Reference{Epoch: 1, PlacedAt: b.genesis.CreatedAt}
 	_, _ = b.random.Read(reference.Seed[:]) // ChaCha8.Read never fails.
 	binary.BigEndian.PutUint32(reference.Seed[:], uint32(b.batchStart))
+	reference.Seed.SetFeedValue(false)
 	sequence, holders := b.roster.Order.NewHolderSequence(name, reference.Seed), make([]wire.NodeID, b.roster.CopyCount)
 	for position := range holders {
 		holders[position], _ = sequence.DrawNext()

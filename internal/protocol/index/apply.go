@@ -63,6 +63,7 @@ func (s *State) applyCommand(command *wire.Command) Effect {
 		if s.applyWrites(body, command, &effect); s.Metadata.Version != version {
 			effect.Changed = new(wire.NewSingleKeyRange(body.Record.Key))
 			s.Metadata.ApplyNextFormatRules(body)
+			s.changes.appendWrites(command, version, s.FindRecent(body.Record.Key), &effect)
 		}
 		s.findUnstoredValues(body, command.Merged, &effect)
 		// Each of the writes has charged its own token.
@@ -70,11 +71,13 @@ func (s *State) applyCommand(command *wire.Command) Effect {
 	case *wire.Cancel:
 		effect.Result = s.applyCancel(body, command.Token)
 	case *wire.Swap:
-		effect.Result.Status = s.applySwapOnce(body, command.Token, &effect)
+		effect.Result.Status = s.applySwapOnce(body, command, &effect)
 	case *wire.ValueOffload:
 		effect.Result = s.applyValueOffload(body, &effect)
 	case *wire.CopyUpdate:
 		s.applyPageCopies(body.Pages)
+	case *wire.FeedUpdate:
+		s.changes.applyUpdate(body, feedFloors{s.GetChangePosition().Generation, s.Metadata.CatalogVersion, s.Watermark}, &effect)
 	case *wire.ImportCommand:
 		effect.Result = s.applyImportCommand(body, command.Token)
 	case *wire.CatalogChange:
@@ -108,12 +111,12 @@ func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
 
 // applySwapOnce records the result of a swap that imports keys. Its proposer tries again after a rejection,
 // so a duplicate of a swap that was applied must never look rejected, nor the reverse.
-func (s *State) applySwapOnce(swap *wire.Swap, token wire.TokenTag, effect *Effect) wire.Status {
+func (s *State) applySwapOnce(swap *wire.Swap, command *wire.Command, effect *Effect) wire.Status {
 	if len(swap.NewPages) == 0 || len(swap.OldSeeds) == 0 {
 		return wire.StatusMalformed
 	}
 	if len(swap.ImportedKeys) == 0 {
-		return s.applySwap(swap, effect)
+		return s.applySwap(swap, command, effect)
 	}
 	swapID := scopeWriteID(swap.ImportID, string(swap.NewPages[0].Object.Seed[:]))
 	for _, id := range []wire.WriteID{swapID, scopeWriteID(swap.ImportID, "")} {
@@ -124,14 +127,15 @@ func (s *State) applySwapOnce(swap *wire.Swap, token wire.TokenTag, effect *Effe
 	if status := s.checkImportSwap(swap); status != wire.StatusApplied {
 		return status
 	}
-	if !s.results.HasRoom(token) {
+	// An import can outpace the segments, and would then displace changes that are far younger than the retention.
+	if !s.results.HasRoom(command.Token) || s.changes.GetTailSize() > MaxTailSize/2 {
 		return wire.StatusFull
 	}
-	return s.recordResult(wire.WriteRecord{ID: swapID, Status: s.applySwap(swap, effect)}).Status
+	return s.recordResult(wire.WriteRecord{ID: swapID, Status: s.applySwap(swap, command, effect)}).Status
 }
 
 // applySwap replaces pages. A seed never returns to the table, so equal seeds mean an equal key range.
-func (s *State) applySwap(swap *wire.Swap, effect *Effect) wire.Status {
+func (s *State) applySwap(swap *wire.Swap, command *wire.Command, effect *Effect) wire.Status {
 	start := swap.NewPages[0].Start
 	oldPages, end := s.GetPageRun(start, len(swap.OldSeeds))
 	if len(oldPages) == 0 || oldPages[0].Start != start {
@@ -180,6 +184,7 @@ func (s *State) applySwap(swap *wire.Swap, effect *Effect) wire.Status {
 	for _, page := range swap.NewPages {
 		s.storePage(&page)
 	}
+	s.changes.appendSwap(swap, command, effect)
 	if isImport {
 		// States with equal counters must have equal keys. A restore has no run.
 		if swap.ImportRun != (wire.WriteID{}) {
@@ -208,7 +213,7 @@ func (s *State) applySeal(proposed *wire.Descriptor) wire.Status {
 	for _, summary := range s.GetRanges() {
 		successor.Watermark = min(successor.Watermark, summary.OldestEpoch)
 	}
-	s.Watermark = max(s.Watermark, successor.Watermark)
+	s.Watermark = max(s.Watermark, min(successor.Watermark, s.changes.getOldestEpoch()))
 	successor.Watermark, successor.Seal = s.Watermark, s.Applied
 	s.Successor = &successor
 	return wire.StatusApplied

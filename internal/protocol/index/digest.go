@@ -13,12 +13,15 @@ type itemHasher struct{ encodingBuffer []byte }
 // order, so a change costs one hash, and the pieces of any partition of the state can be summed separately.
 func (h *itemHasher) hashItem(item wire.Value) uint64 {
 	h.encodingBuffer = wire.AppendValue(h.encodingBuffer[:0], item)
-	return xxhash.Sum64(h.encodingBuffer)
+	return h.hashBuffer()
 }
+
+// hashBuffer is hashItem for an item that the caller has encoded, so that no interface moves it to the heap.
+func (h *itemHasher) hashBuffer() uint64 { return xxhash.Sum64(h.encodingBuffer) }
 
 // GetCheckpoint returns the applied position, and the digest of everything but Successor and TermEnds, in constant time.
 func (s *State) GetCheckpoint() wire.Checkpoint {
-	sum := s.hashItem(s.GetHeader()) + s.itemHashSum + s.recent.GetHashSum() + s.results.GetHashSum() + s.imports.GetTombstoneHashSum() + s.legacyImports.GetTombstoneHashSum()
+	sum := s.hashItem(s.GetHeader()) + s.itemHashSum + s.recent.GetHashSum() + s.results.GetHashSum() + s.imports.GetTombstoneHashSum() + s.legacyImports.GetTombstoneHashSum() + s.changes.getHashSum()
 	return wire.Checkpoint{Position: s.Applied, Digest: wire.NewStateDigest(sum)}
 }
 

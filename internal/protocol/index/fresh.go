@@ -41,13 +41,16 @@ func (s *State) applyValueOffload(offload *wire.ValueOffload, effect *Effect) wi
 		return getResult(recorded)
 	}
 	hasCurrentRoster := offload.CatalogVersion >= s.Metadata.CatalogVersion
+	stored := make(map[wire.Version]*wire.Record, len(offload.Records))
 	for _, record := range offload.Records {
 		current := s.FindRecent(record.Key)
 		if hasCurrentRoster && current != nil && current.Version == record.Version && GetFreshValueSize(current) > 0 && record.Value != nil && record.Value.Epoch >= s.Watermark {
 			s.recent.StoreRecord(&record)
+			stored[record.Version] = &record
 		} else {
 			effect.addSuperseded(&record)
 		}
 	}
+	s.changes.replaceValues(stored)
 	return s.recordResult(wire.WriteRecord{ID: offload.ID})
 }

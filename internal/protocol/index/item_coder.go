@@ -70,11 +70,7 @@ func (c *itemCoder) codeResult(result, previous *wire.WriteRecord) {
 		binary.BigEndian.PutUint64(result.ID[:], uint64(timestamp)<<16)
 	}
 	c.codeArray(result.ID[timestampSize:])
-	var fingerprint [8]byte
-	binary.BigEndian.PutUint64(fingerprint[:], result.Fingerprint)
-	if c.codeArray(fingerprint[:]); c.isDecoding {
-		result.Fingerprint = binary.BigEndian.Uint64(fingerprint[:])
-	}
+	codeHash(c, &result.Fingerprint)
 	// Before format 5, this integer has only the status.
 	const lateBit = 1 << 40
 	packed := uint64(result.IDSalt)<<8 | uint64(result.Status)
@@ -89,6 +85,43 @@ func (c *itemCoder) codeResult(result, previous *wire.WriteRecord) {
 func (c *itemCoder) codeCopySequence(copySequence, previous *wire.CopySequence) {
 	codeInteger(c, &copySequence.Node, previous.Node)
 	codeInteger(c, &copySequence.Sequence, previous.Sequence)
+}
+
+func (c *itemCoder) codeSegment(segment, previous *wire.Segment) {
+	codeInteger(c, &segment.FirstSequence, previous.LastSequence)
+	codeInteger(c, &segment.LastSequence, segment.FirstSequence)
+	codeInteger(c, &segment.LastTime, previous.LastTime)
+	c.codeReference(&segment.Object, &previous.Object)
+	codeInteger(c, &segment.OldestEpoch, segment.Object.Epoch)
+	codeInteger(c, &segment.MinCopyCount, previous.MinCopyCount)
+	codeInteger(c, &segment.CountedVersion, previous.CountedVersion)
+}
+
+func (c *itemCoder) codeChange(change, previous *wire.Change) {
+	codeInteger(c, &change.Sequence, previous.Sequence)
+	c.codeRecord(&change.Record, &previous.Record)
+	var flags uint64
+	if change.IsOverwritten {
+		flags = 1
+	}
+	change.IsOverwritten = c.codeVarint(flags) != 0
+	codeInteger(c, &change.Token, previous.Token)
+	codeInteger(c, &change.Time, previous.Time)
+}
+
+func (c *itemCoder) codeChangedKey(changed, previous *wire.ChangedKey) {
+	codeInteger(c, &changed.Sequence, previous.Sequence)
+	codeHash(c, &changed.Key)
+	codeInteger(c, &changed.Time, previous.Time)
+}
+
+// codeHash codes 64 random bits, which no difference would shorten.
+func codeHash[Hash ~uint64](c *itemCoder, hash *Hash) {
+	var encoded [8]byte
+	binary.BigEndian.PutUint64(encoded[:], uint64(*hash))
+	if c.codeArray(encoded[:]); c.isDecoding {
+		*hash = Hash(binary.BigEndian.Uint64(encoded[:]))
+	}
 }
 
 // codeVarint returns value, or the decoded value.

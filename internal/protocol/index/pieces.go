@@ -24,6 +24,9 @@ const (
 	kindCopySequence
 	kindLegacyTombstone
 	kindTombstone
+	kindSegment
+	kindChange
+	kindChangedKey
 	kindCount
 )
 
@@ -35,6 +38,7 @@ type PieceCursor struct {
 	key      string
 	resultID wire.WriteID
 	node     wire.NodeID
+	sequence uint64
 }
 
 // HasMore reports that the cursor is before the end of its state.
@@ -101,6 +105,12 @@ func (s *State) encodeRun(e *pieceEncoder, cursor *PieceCursor) (hasRoom bool) {
 			cursor.resultID, hasRoom = result.ID, encodeItem(result)
 			return hasRoom
 		})
+	case kindSegment:
+		cursor.sequence, hasRoom = s.changes.segments.encodeItems(cursor.sequence, newRunEncoder(e, e.codeSegment))
+	case kindChange:
+		cursor.sequence, hasRoom = s.changes.tail.encodeItems(cursor.sequence, newRunEncoder(e, e.codeChange))
+	case kindChangedKey:
+		cursor.sequence, hasRoom = s.changes.window.encodeItems(cursor.sequence, newRunEncoder(e, e.codeChangedKey))
 	default:
 		encodeItem := newRunEncoder(e, e.codeCopySequence)
 		s.copySequences.Ascend(cursor.node, func(node wire.NodeID, sequence uint64) bool {
@@ -146,6 +156,12 @@ func (b *Builder) AddPiece(piece wire.StatePiece) error {
 			s.results.LoadRecords(results)
 		case kindCopySequence:
 			decodeRun(c, count, c.codeCopySequence, func(copySequence wire.CopySequence) { s.storeCopySequences(copySequence) })
+		case kindSegment:
+			decodeRun(c, count, c.codeSegment, s.changes.storeSegment)
+		case kindChange:
+			decodeRun(c, count, c.codeChange, s.changes.storeChange)
+		case kindChangedKey:
+			decodeRun(c, count, c.codeChangedKey, s.changes.storeChangedKey)
 		default:
 			return errMalformedPiece
 		}

@@ -16,7 +16,7 @@ func (s *State) StartReset(descriptor *wire.Descriptor) *State {
 	salvage.UndecidedCount += descriptor.Source.UndecidedCount
 	next.Epoch, next.Applied, next.Successor, next.salvage = empty.Epoch, empty.Applied, nil, &salvage
 	next.TermEnds = nil
-	next.imports = newImportTable(nil)
+	next.imports, next.changes = newImportTable(nil), empty.changes
 	if s.isLegacy() {
 		// Another member may have started this group with the old program.
 		next.getLegacyShard().StartReset(empty.Metadata.Version, descriptor)

@@ -33,6 +33,7 @@ type State struct {
 	recentQuota   quota
 	copySequences *btree.Map[wire.NodeID, uint64]
 	imports       ImportTable
+	changes       ChangeLog
 	salvage       *wire.Salvage
 	legacyImports legacy.Imports
 	// itemHashSum is the sum of hashItem over pages and copy sequences.
@@ -84,6 +85,7 @@ func newState(snapshot *wire.State) *State {
 		pages:         new(btree.Map[string, *wire.Page]),
 		copySequences: new(btree.Map[wire.NodeID, uint64]),
 		imports:       newImportTable(snapshot.Imports),
+		changes:       newChangeLog(snapshot),
 		recent:        newRecordTable(),
 		results:       newResultTable(snapshot.ResultCharges),
 	}
@@ -108,7 +110,7 @@ func (s *State) GetHeader() *wire.State {
 	return &wire.State{
 		Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Metadata: s.Metadata, Watermark: s.Watermark,
 		ResultCharges: s.results.GetCharges(), RecentCharges: s.recentQuota, Imports: s.imports.GetHeader(), Salvage: s.salvage,
-		LegacyImports: s.legacyImports.GetEncodedTable(),
+		LegacyImports: s.legacyImports.GetEncodedTable(), ChangeSequence: s.changes.sequence,
 	}
 }
 
@@ -131,6 +133,7 @@ func (s *State) GetSnapshot() *wire.State {
 		snapshot.LegacyTombstones = append(snapshot.LegacyTombstones, *record)
 		return true
 	})
+	snapshot.Segments, snapshot.Changes, snapshot.ChangedKeys = s.changes.segments.listItems(), s.changes.tail.listItems(), s.changes.window.listItems()
 	s.copySequences.Scan(func(node wire.NodeID, sequence uint64) bool {
 		snapshot.CopySequences = append(append(snapshot.CopySequences, make([]uint64, int(node)-len(snapshot.CopySequences))...), sequence)
 		return true
@@ -143,7 +146,7 @@ func (s *State) Clone() *State {
 	clone := *s
 	clone.encodingBuffer, clone.legacyImports = nil, s.legacyImports.Clone()
 	clone.pages, clone.recent, clone.results = s.pages.Copy(), s.recent.Clone(), s.results.Clone()
-	clone.copySequences, clone.imports = s.copySequences.Copy(), s.imports.Clone()
+	clone.copySequences, clone.imports, clone.changes = s.copySequences.Copy(), s.imports.Clone(), s.changes.clone()
 	return &clone
 }
 

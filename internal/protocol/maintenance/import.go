@@ -306,6 +306,7 @@ func (t *shardImport) commitEntries(r *rewrite, entries []importEntry) {
 			return
 		}
 		operation := m.newImportOperation(t.shard)
+		operation.IsFeedValue = true
 		if len(selected) > importParallelism && len(entry.Value) <= valueBatchSize {
 			// A batched put allows for the bytes of the others before it hedges.
 			operation.SyncDelay = pstore.MinSyncDelay
@@ -337,6 +338,7 @@ func (r *rewrite) addImportedRecords(entries []*importEntry, isDelete bool) {
 		r.copies.sequences = append(r.copies.sequences, entry.copySequences...)
 		r.swap.ImportedKeys = append(r.swap.ImportedKeys, wire.HashKey(entry.Key))
 	}
+	r.swap.ImportedRecords = imported
 	merged, replaced := page.MergeRecords(r.records, imported)
 	r.records, r.superseded = merged, append(r.superseded, replaced...)
 }

@@ -51,6 +51,7 @@ func (m *Maintainer) scheduleValueOffload(s *schedule, state *index.State) {
 	}
 	newOperation := func() pstore.Operation {
 		operation := m.newOperation(shard)
+		operation.IsFeedValue = true
 		// A backlog is settled without delay.
 		if size <= m.config.FreshBudget {
 			operation.SyncDelay = valueOffloadSyncDelay

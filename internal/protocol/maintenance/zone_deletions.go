@@ -82,7 +82,7 @@ func (m *Maintainer) scheduleConfirmation(queue *deletionQueue, delay time.Durat
 				m.scheduleConfirmation(queue, min(2*max(delay, minConfirmationDelay), maxConfirmationDelay))
 				return
 			default:
-				m.objects.DeleteLater(shard, queue.objects[:objectCount]...)
+				m.objects.DeleteSuperseded(shard, queue.objects[:objectCount]...)
 			}
 			m.deleteDiskKeys(queue, diskKeyCount)
 			queue.objects = slices.Delete(queue.objects, 0, objectCount)

@@ -48,11 +48,11 @@ func (s *Store) DeleteLater(shard wire.ShardID, references ...*wire.Reference) {
 	}
 }
 
-// DeleteThrough has another node call DeleteLater. A node that deletes many objects has many for each notice. A node
+// DeleteThrough has another node call DeleteSuperseded. A node that deletes many objects has many for each notice. A node
 // whose disk is nearly full deletes them itself, so that it stores the deletions.
 func (s *Store) DeleteThrough(node wire.NodeID, shard wire.ShardID, references []*wire.Reference) {
 	if node == s.endpoint.Self || s.endpoint.Disk.IsNearlyFull() {
-		s.DeleteLater(shard, references...)
+		s.DeleteSuperseded(shard, references...)
 	} else {
 		s.endpoint.Notify(node, wire.ClassMaintenance, &wire.SupersededNotice{Shard: shard, Objects: references})
 	}
@@ -60,7 +60,7 @@ func (s *Store) DeleteThrough(node wire.NodeID, shard wire.ShardID, references [
 
 func (s *Store) handleSuperseded(_ rpc.Caller, notice *wire.SupersededNotice) {
 	if !slices.Contains(notice.Objects, nil) {
-		s.DeleteLater(notice.Shard, notice.Objects...)
+		s.DeleteSuperseded(notice.Shard, notice.Objects...)
 	}
 }
 

@@ -1,6 +1,7 @@
 package pstore
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -59,6 +60,9 @@ func (p *put) reportTimeout() {
 }
 
 func (p *put) reportFailure(err error) {
+	if errors.Is(err, api.ErrDiskFull) {
+		p.store.space.recordShortage()
+	}
 	// Retries would otherwise fill the remaining disks with copies that are in no reference.
 	for _, target := range p.targets {
 		if target.isSynced || target.isContacted && !target.isFull {

@@ -68,6 +68,7 @@ func (s *Store) Put(operation Operation, name string, data []byte, done func(*wi
 		Digest: sha256.Sum256(data), Size: uint32(len(data)), Seed: s.DrawSeed(),
 		Epoch: descriptor.Group.Epoch, PlacedAt: s.endpoint.GetPlacementTime(descriptor.DrawnAt),
 	}
+	reference.Seed.SetFeedValue(operation.IsFeedValue)
 	p := &put{
 		store: s, reference: reference, holderSet: roster.Holders,
 		request: &wire.PutRequest{

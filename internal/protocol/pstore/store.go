@@ -37,6 +37,8 @@ type Store struct {
 	unsyncedCopies map[wire.ObjectID]*unsyncedCopy
 	putLatency     hedging.Latency
 	collector      collector
+	retained       retentionQueue
+	space          spaceMonitor
 	// shards is indexed by shard.
 	shards          []shardState
 	waitingPutCount int
@@ -51,6 +53,8 @@ type Operation struct {
 	Trace *rpc.Trace
 	// FreesSpace sets wire.PutRequest.FreesSpace.
 	FreesSpace bool
+	// IsFeedValue marks the seed of a put, as wire.Seed.IsFeedValue describes.
+	IsFeedValue bool
 	// SyncDelay, unless zero, marks a put as one of a batch, whose copies share datagrams and syncs. It is at least
 	// MinSyncDelay, and sets wire.PutRequest.SyncDelayMillis in the first round.
 	SyncDelay time.Duration
@@ -67,6 +71,8 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 			delay: config.DeletionDelay, watermarks: make([]wire.Epoch, shards.GetShardCount()+1), unconfirmed: map[wire.NodeID][]wire.Deletion{},
 		},
 	}
+	s.retained.store, s.space = s, spaceMonitor{endpoint: endpoint, directory: shards}
+	rpc.Handle(endpoint, s.space.handleRequest)
 	rpc.Handle(endpoint, s.handlePut)
 	rpc.Handle(endpoint, s.handleFetchCopy)
 	rpc.Handle(endpoint, s.handleCopyReceived)
@@ -80,12 +86,13 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 	return s
 }
 
-// DrawSeed returns a fresh seed of 112 random bits. Its first 16 bits are the time in steps of 16 ms, so that
+// DrawSeed returns a fresh seed of 111 random bits. Its first 16 bits are the time in steps of 16 ms, so that
 // the disk keys of an epoch ascend, which saves compactions. A wrong clock costs only that saving.
 func (s *Store) DrawSeed() (seed wire.Seed) {
 	binary.BigEndian.PutUint64(seed[:8], s.endpoint.Random.Uint64())
 	binary.BigEndian.PutUint64(seed[8:], s.endpoint.Random.Uint64())
 	binary.BigEndian.PutUint16(seed[:2], uint16(s.endpoint.GetTimestamp()/16))
+	seed.SetFeedValue(false)
 	return seed
 }
 

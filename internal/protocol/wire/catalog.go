@@ -157,6 +157,8 @@ type Settings struct {
 	// BlockedPercent and ToleratesZoneLoss are the placement.Faults that the groups are sized for. Zero selects the default.
 	BlockedPercent    uint8
 	ToleratesZoneLoss bool
+	// FeedRetention is how long the change feed keeps a change. Zero selects DefaultFeedRetention.
+	FeedRetention time.Duration
 }
 
 // Genesis is the content of the cluster file: the initial catalog and the constants of a cluster.

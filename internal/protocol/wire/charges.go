@@ -4,11 +4,11 @@ import "encoding/binary"
 
 //msgp:vartuple Charge
 
-// TokenTag identifies a token within a shard's state. Zero means no token.
+// TokenTag identifies a token within a shard's state, by the bytes of its ID. Zero means no token.
 type TokenTag uint64
 
 // GetTokenTag returns the tag of the token with the given hash.
-func GetTokenTag(hash Digest) TokenTag { return TokenTag(binary.BigEndian.Uint64(hash[:]) | 1) }
+func GetTokenTag(hash Digest) TokenTag { return TokenTag(max(1, binary.BigEndian.Uint64(hash[:]))) }
 
 // Charge is one token's part of a limited resource of a shard.
 type Charge struct {

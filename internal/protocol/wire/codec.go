@@ -123,6 +123,7 @@ var messageTypes = []Value{
 	new(CopySequenceRequest), new(CopySequenceReply),
 	new(StopNotice),
 	new(TrafficRequest), new(TrafficReport),
+	new(SpaceRequest), new(SpaceReply),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

@@ -31,6 +31,8 @@ type Command struct {
 	CopySequences []CopySequence
 	// Merged is empty unless Body is a Write.
 	Merged []MergedWrite
+	// ProposedAt is the cluster time at which the leader accepted a command with a Token. The leader sets it.
+	ProposedAt Timestamp
 }
 
 // CommandFields is the encoding of a Command without its body.
@@ -41,13 +43,14 @@ type CommandFields struct {
 	ResultLimit   uint32
 	CopySequences []CopySequence
 	Merged        []MergedWrite
+	ProposedAt    Timestamp
 }
 
 // commandPartCount counts the elements of an encoded Command: its CommandFields and its body.
 const commandPartCount = 2
 
 func (c *Command) getFields() CommandFields {
-	return CommandFields{uint8(c.GetKind()), c.Nonce, c.Token, c.ResultLimit, c.CopySequences, c.Merged}
+	return CommandFields{uint8(c.GetKind()), c.Nonce, c.Token, c.ResultLimit, c.CopySequences, c.Merged, c.ProposedAt}
 }
 
 // Msgsize implements Value.
@@ -76,7 +79,7 @@ func (c *Command) UnmarshalMsg(data []byte) (rest []byte, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("command is malformed: %w", err)
 	}
-	*c = Command{CommandKind(fields.Kind).NewBody(), fields.Nonce, fields.Token, fields.ResultLimit, fields.CopySequences, fields.Merged}
+	*c = Command{CommandKind(fields.Kind).NewBody(), fields.Nonce, fields.Token, fields.ResultLimit, fields.CopySequences, fields.Merged, fields.ProposedAt}
 	if c.Body == nil {
 		return nil, fmt.Errorf("command has the unknown kind %d", fields.Kind)
 	}

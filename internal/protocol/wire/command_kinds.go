@@ -29,6 +29,7 @@ const (
 	KindDivergenceAcknowledgement
 	KindRestoreStart
 	KindRestoreEnd
+	KindFeedUpdate
 	commandKindEnd
 )
 
@@ -70,6 +71,7 @@ var commandKinds = [commandKindEnd]CommandProperties{
 	KindFlushSwap:     {body: new(Swap), FirstFormat: 7, Scope: ScopeNoKey, SkipsZoneConfirmation: true},
 	KindValueOffload:  {body: new(ValueOffload), FirstFormat: 7, Scope: ScopeNoKey, SkipsZoneConfirmation: true, MayLinger: true},
 	KindCopyUpdate:    {body: new(CopyUpdate), FirstFormat: 7, Scope: ScopeNoKey, SkipsZoneConfirmation: true},
+	KindFeedUpdate:    {body: new(FeedUpdate), FirstFormat: 7, Scope: ScopeNoKey, SkipsZoneConfirmation: true, MayLinger: true},
 	KindCatalogChange: {body: new(CatalogChange), FirstFormat: 7, Scope: ScopeAllKeys, SkipsZoneConfirmation: true},
 	KindSeal:          {body: new(Seal), FirstFormat: 7, Scope: ScopeAllKeys, SkipsZoneConfirmation: true, IsLeaderOnly: true},
 
@@ -115,6 +117,7 @@ func (*Cancel) getKind() CommandKind                    { return KindCancel }
 func (*ImportCommand) getKind() CommandKind             { return KindImport }
 func (*ValueOffload) getKind() CommandKind              { return KindValueOffload }
 func (*CopyUpdate) getKind() CommandKind                { return KindCopyUpdate }
+func (*FeedUpdate) getKind() CommandKind                { return KindFeedUpdate }
 func (*CatalogChange) getKind() CommandKind             { return KindCatalogChange }
 func (*Seal) getKind() CommandKind                      { return KindSeal }
 func (*CatalogFloor) getKind() CommandKind              { return KindCatalogFloor }
@@ -127,7 +130,7 @@ func (*RestoreEnd) getKind() CommandKind                { return KindRestoreEnd 
 
 func (s *Swap) getKind() CommandKind {
 	switch {
-	case len(s.ImportedKeys) == 0:
+	case len(s.ImportedKeys) == 0 && !s.IsSalvage:
 		return KindFlushSwap
 	case s.ImportRun == WriteID{}:
 		return KindRestoreSwap

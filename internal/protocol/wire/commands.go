@@ -74,6 +74,8 @@ type Swap struct {
 	// MergedSeedPrefixes has the sorted GetSeedPrefix of each reference that the merge saw in recent. Recent keeps the
 	// values that are in neither this list nor FreshVersions.
 	MergedSeedPrefixes []uint64
+	// ImportedRecords has the record or the tombstone of each of ImportedKeys, for the change feed.
+	ImportedRecords []Record
 }
 
 // CatalogChange stores Records in the system shard, under one new version.

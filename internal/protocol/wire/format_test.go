@@ -77,7 +77,7 @@ func listSampleCommands() (commands []*Command) {
 		body := newSample(kind.NewBody()).(CommandBody)
 		switch swap, _ := body.(*Swap); kind {
 		case KindFlushSwap:
-			swap.ImportedKeys = nil
+			swap.ImportedKeys, swap.IsSalvage = nil, false
 		case KindRestoreSwap:
 			swap.ImportRun = Swap{}.ImportRun
 		default:

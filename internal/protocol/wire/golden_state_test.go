@@ -91,8 +91,17 @@ func (s *commandScript) drawSwap(key string) *wire.Swap {
 	}
 	if s.IntN(2) == 0 {
 		swap.ImportedKeys, swap.ImportID, swap.ImportRun = []wire.KeyHash{wire.HashKey(key)}, s.drawID(), []wire.WriteID{s.run, s.run, {}}[s.IntN(3)]
+		swap.ImportedRecords = []wire.Record{{Key: key, Version: swap.Version + 1}}
 	}
 	return swap
+}
+
+func (s *commandScript) drawSegmentUpdate() *wire.FeedUpdate {
+	first := s.state.GetChangeLog().GetTailStart()
+	return &wire.FeedUpdate{
+		Generation: s.state.GetChangePosition().Generation, CatalogVersion: s.state.Metadata.CatalogVersion,
+		Segments: []wire.Segment{{FirstSequence: first, LastSequence: first + uint64(s.IntN(8)), Object: *s.drawReference(), OldestEpoch: s.state.Epoch}},
+	}
 }
 
 // drawRareBody returns the commands that change no single key.
@@ -106,6 +115,8 @@ func (s *commandScript) drawRareBody(key string) wire.CommandBody {
 		&wire.RestoreStart{Version: wire.Version(generation+1) << wire.VersionGenerationShift, RestoringGeneration: generation + 1},
 		&wire.CatalogChange{ID: s.drawID(), Records: []wire.Record{{Key: key, Inline: []byte("c")}}, AuditEntry: []byte("audit")},
 		&wire.CopyUpdate{Pages: []wire.PageCopies{{Start: row.Start, Seed: row.Object.Seed, Revision: row.Revision, MinCopyCount: 2, CountedVersion: 1}}},
+		&wire.FeedUpdate{Generation: s.state.GetChangePosition().Generation, ExpiredSequence: s.state.GetChangeLog().GetExpiredSequence() + uint64(s.IntN(3))},
+		s.drawSegmentUpdate(),
 		&wire.Seal{Successor: wire.Descriptor{Group: wire.GroupAddress{Shard: s.state.Shard, Epoch: s.state.Epoch + 1}, Members: []wire.Member{{}}, Watermark: s.state.Epoch}},
 	}
 	return bodies[s.IntN(len(bodies))]
@@ -143,7 +154,7 @@ func describeRules(t *testing.T, format wire.Format) (lines []string) {
 	s := &commandScript{Rand: rand.New(rand.NewPCG(1, 1)), state: index.NewGenesisState(1, nil, scriptStart, time.Minute).AdoptFormat(descriptor), now: scriptStart}
 	hashes, appliedCounts := map[wire.CommandKind][32]byte{}, map[wire.CommandKind]int{}
 	for range scriptStepCount {
-		command := &wire.Command{Body: s.drawBody(), Token: 1, CopySequences: []wire.CopySequence{{Node: wire.NodeID(s.IntN(4)), Sequence: uint64(s.now)}}}
+		command := &wire.Command{Body: s.drawBody(), Token: 1, ProposedAt: s.now, CopySequences: []wire.CopySequence{{Node: wire.NodeID(s.IntN(4)), Sequence: uint64(s.now)}}}
 		effect, err := s.state.Apply(wire.Entry{Position: wire.Position{Term: 1, Index: s.state.Applied.Index + 1}, Command: wire.EncodeCommand(command)})
 		if err != nil {
 			t.Fatal(err)

@@ -66,8 +66,8 @@ type Incarnation uint64
 // DiskID is written when a data directory is first used.
 type DiskID uint64
 
-// Seed is drawn for each object: 16 bits of time, and 112 random bits. It selects the object's holders and
-// identifies its copies.
+// Seed is drawn for each object: 16 bits of time, 111 random bits, and the flag IsFeedValue. It selects the object's
+// holders and identifies its copies.
 type Seed [16]byte
 
 // Digest is a SHA-256 hash.

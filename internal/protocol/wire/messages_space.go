@@ -1,6 +1,6 @@
 package wire
 
-//msgp:tuple AdmissionRequest ReleaseValueRequest
+//msgp:tuple AdmissionRequest ReleaseValueRequest SpaceRequest SpaceReply
 
 // AdmissionRequest asks a member whether the shard would reject Write, which has no value. The reply is a Result.
 type AdmissionRequest struct {
@@ -17,4 +17,12 @@ type ReleaseValueRequest struct {
 	IDScope uint64
 	Key     string
 	Value   Reference
+}
+
+// SpaceRequest asks a node for a SpaceReply.
+type SpaceRequest struct{}
+
+// SpaceReply has the result of env.Disk.IsNearlyFull.
+type SpaceReply struct {
+	IsNearlyFull bool
 }

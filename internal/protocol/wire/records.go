@@ -158,4 +158,9 @@ type State struct {
 	// LegacyImports and LegacyTombstones hold a legacy.Imports. They are empty after the first entry of format 7.
 	LegacyImports    []byte
 	LegacyTombstones []Record
+	// ChangeSequence is ChangePosition.Sequence. Segments and then Changes have the retained changes, up to it.
+	ChangeSequence uint64
+	Segments       []Segment
+	Changes        []Change
+	ChangedKeys    []ChangedKey
 }

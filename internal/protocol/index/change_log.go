@@ -1,0 +1,274 @@
+package index
+
+import (
+	"math"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// Beyond MaxTailSize bytes or MaxSegmentCount rows, a ChangeLog drops its oldest changes, so that it never refuses a write.
+	MaxTailSize     = MaxRecentSize
+	MaxSegmentCount = 1 << 14
+	// The window has the changes of windowDuration, within these counts.
+	windowDuration                 = 10 * time.Second
+	minWindowCount, maxWindowCount = 1 << 10, 1 << 16
+)
+
+// ChangeLog numbers the changes of a shard's keys, and retains the newest for the change feed and for watches.
+//
+// The segments and then the tail hold consecutive changes that end at sequence, so a reader finds either every change
+// after a position, or that some have expired. A version cannot serve as that position: an import commits a version
+// that it took from an earlier view. The window ends at sequence too, whatever has left the tail.
+type ChangeLog struct {
+	sequence uint64
+	// segments is indexed by LastSequence.
+	segments sequenceTable[wire.Segment]
+	// tail shares its values with recent, and replaces a fresh value with its reference when recent does.
+	tail     sequenceTable[wire.Change]
+	tailSize int
+	window   sequenceTable[wire.ChangedKey]
+	itemHasher
+}
+
+func newChangeLog(snapshot *wire.State) ChangeLog {
+	l := ChangeLog{
+		sequence: snapshot.ChangeSequence, segments: newSequenceTable[wire.Segment](),
+		tail: newSequenceTable[wire.Change](), window: newSequenceTable[wire.ChangedKey](),
+	}
+	for _, segment := range snapshot.Segments {
+		l.storeSegment(segment)
+	}
+	for _, change := range snapshot.Changes {
+		l.storeChange(change)
+	}
+	for _, changed := range snapshot.ChangedKeys {
+		l.storeChangedKey(changed)
+	}
+	return l
+}
+
+func (l *ChangeLog) clone() ChangeLog {
+	return ChangeLog{sequence: l.sequence, segments: l.segments.clone(), tail: l.tail.clone(), tailSize: l.tailSize, window: l.window.clone()}
+}
+
+// GetChangeLog returns the log, which is valid as long as s.
+func (s *State) GetChangeLog() *ChangeLog { return &s.changes }
+
+// GetChangePosition returns the position after the last change. Only a barrier for all keys makes it current.
+func (s *State) GetChangePosition() wire.ChangePosition {
+	if s.isLegacy() {
+		return wire.ChangePosition{}
+	}
+	// A group that reports a divergence has rotated before its shard opens again, so that epoch is never reported twice.
+	generation := max(s.Epoch.GetGeneration().GetFirstEpoch(), s.Metadata.DivergedEpoch+1)
+	return wire.ChangePosition{Generation: uint64(generation), Sequence: s.changes.sequence}
+}
+
+// VisitChangedKeys visits the key of each change after since, in order, so the first has the sequence since.Sequence + 1.
+// If it cannot list all of them, it visits none and returns false. Any key may then have changed.
+func (s *State) VisitChangedKeys(since wire.ChangePosition, visit func(wire.KeyHash)) (isKnown bool) {
+	current, window := s.GetChangePosition(), &s.changes.window
+	isComparable := since.Generation != 0 && since.Generation == current.Generation && since.Sequence <= current.Sequence
+	if !isComparable || current.Sequence-since.Sequence > uint64(window.getCount()) {
+		return false
+	}
+	window.ascendItems(since.Sequence+1, func(changed wire.ChangedKey) bool {
+		visit(changed.Key)
+		return true
+	})
+	return true
+}
+
+// GetChangeSize returns the size by which change counts in the tail.
+func GetChangeSize(change *wire.Change) int {
+	const changeOverhead = 16
+	return changeOverhead + page.GetRecordSize(&change.Record)
+}
+
+// GetTailSize returns the sum of GetChangeSize over the changes that are in no segment.
+func (l *ChangeLog) GetTailSize() int { return l.tailSize }
+
+// GetSegmentCount returns the number of rows in the segment table.
+func (l *ChangeLog) GetSegmentCount() int { return l.segments.getCount() }
+
+// GetTailStart returns the sequence of the first change of the tail, or else of the next change.
+func (l *ChangeLog) GetTailStart() uint64 { return l.sequence + 1 - uint64(l.tail.getCount()) }
+
+// GetExpiredSequence returns the sequence after which the log has every change.
+func (l *ChangeLog) GetExpiredSequence() uint64 {
+	if oldest, exists := l.segments.getOldest(); exists {
+		return oldest.FirstSequence - 1
+	}
+	return l.GetTailStart() - 1
+}
+
+// AscendSegments visits the segments that have a change after sequence, until visit returns false.
+func (l *ChangeLog) AscendSegments(sequence uint64, visit func(wire.Segment) bool) {
+	l.segments.ascendItems(sequence+1, visit)
+}
+
+// AscendTail visits the changes of the tail after sequence, until visit returns false. It must not modify their values.
+func (l *ChangeLog) AscendTail(sequence uint64, visit func(wire.Change) bool) {
+	l.tail.ascendItems(sequence+1, visit)
+}
+
+func (l *ChangeLog) getHashSum() uint64 {
+	return l.segments.hashSum + l.tail.hashSum + l.window.hashSum
+}
+
+// getOldestEpoch returns the least epoch of an object that the log refers to.
+func (l *ChangeLog) getOldestEpoch() wire.Epoch {
+	oldest := wire.Epoch(math.MaxUint64)
+	l.AscendSegments(0, func(segment wire.Segment) bool {
+		oldest = min(oldest, segment.OldestEpoch)
+		return true
+	})
+	l.AscendTail(0, func(change wire.Change) bool {
+		if value := change.Record.Value; value != nil {
+			oldest = min(oldest, value.Epoch)
+		}
+		return true
+	})
+	return oldest
+}
+
+func (l *ChangeLog) storeSegment(segment wire.Segment) {
+	l.segments.storeItem(segment.LastSequence, segment, l.hashItem(&segment))
+}
+
+func (l *ChangeLog) storeChange(change wire.Change) {
+	l.encodingBuffer, _ = change.MarshalMsg(l.encodingBuffer[:0])
+	previous, isReplaced := l.tail.storeItem(change.Sequence, change, l.hashBuffer())
+	if l.tailSize += GetChangeSize(&change); isReplaced {
+		l.tailSize -= GetChangeSize(&previous)
+	}
+}
+
+func (l *ChangeLog) storeChangedKey(changed wire.ChangedKey) {
+	l.encodingBuffer, _ = changed.MarshalMsg(l.encodingBuffer[:0])
+	l.window.storeItem(changed.Sequence, changed, l.hashBuffer())
+}
+
+// appendWrites follows a Write that has stored record, and has raised the version counter from oldVersion.
+func (l *ChangeLog) appendWrites(command *wire.Command, oldVersion wire.Version, record *wire.Record, effect *Effect) {
+	// The merged writes with a new version are in the order of those versions. Any other repeats an earlier result.
+	for index, result := range effect.Result.Merged {
+		if merged := &command.Merged[index]; result.Status == wire.StatusApplied && result.Version > oldVersion && result.Version < record.Version {
+			oldVersion = result.Version
+			overwritten := wire.Record{Key: record.Key, Version: result.Version, IsTombstone: merged.Write.Record.IsTombstone}
+			l.appendChange(wire.Change{Record: overwritten, IsOverwritten: true, Token: merged.Token, Time: command.ProposedAt}, effect)
+		}
+	}
+	l.appendChange(wire.Change{Record: *record, Token: command.Token, Time: command.ProposedAt}, effect)
+}
+
+// appendSwap follows a swap that was applied. A salvage cannot list the keys that it drops, so it expires every position.
+func (l *ChangeLog) appendSwap(swap *wire.Swap, command *wire.Command, effect *Effect) {
+	if swap.IsSalvage {
+		l.expireChanges(l.sequence, effect)
+		l.window = newSequenceTable[wire.ChangedKey]()
+		l.sequence++
+	}
+	for _, record := range swap.ImportedRecords {
+		l.appendChange(wire.Change{Record: record, Token: command.Token, Time: command.ProposedAt}, effect)
+	}
+}
+
+func (l *ChangeLog) appendChange(change wire.Change, effect *Effect) {
+	// Times ascend across leaders. A greater step is the correction of a wrong clock, whose time must not persist.
+	if previous, _ := l.window.getNewest(); previous.Time <= change.Time.Add(wire.MaxClockSkew) {
+		change.Time = max(change.Time, previous.Time)
+	}
+	l.sequence++
+	change.Sequence = l.sequence
+	l.storeChange(change)
+	l.storeChangedKey(wire.ChangedKey{Sequence: change.Sequence, Key: wire.HashKey(change.Record.Key), Time: change.Time})
+	l.window.deleteOldestWhile(func(oldest wire.ChangedKey) bool {
+		count := l.window.getCount()
+		return count > maxWindowCount || count > minWindowCount && oldest.Time.Add(windowDuration) < change.Time
+	})
+	for l.tailSize > MaxTailSize {
+		l.expireChanges(l.GetTailStart(), effect)
+	}
+}
+
+// replaceValues takes the records of a value offload, by their versions.
+func (l *ChangeLog) replaceValues(offloaded map[wire.Version]*wire.Record) {
+	var replaced []wire.Change
+	l.AscendTail(0, func(change wire.Change) bool {
+		if record := offloaded[change.Record.Version]; record != nil && record.Key == change.Record.Key {
+			change.Record = *record
+			replaced = append(replaced, change)
+		}
+		return len(replaced) < len(offloaded)
+	})
+	for _, change := range replaced {
+		l.storeChange(change)
+	}
+}
+
+// expireChanges is wire.FeedUpdate.ExpiredSequence.
+func (l *ChangeLog) expireChanges(sequence uint64, effect *Effect) {
+	l.segments.deleteOldestWhile(func(oldest wire.Segment) bool {
+		isExpired := oldest.LastSequence <= sequence
+		if isExpired {
+			effect.Superseded = append(effect.Superseded, new(oldest.Object))
+		}
+		return isExpired
+	})
+	l.trimTail(sequence)
+}
+
+// trimTail deletes the changes up to sequence.
+func (l *ChangeLog) trimTail(sequence uint64) {
+	l.tail.deleteOldestWhile(func(oldest wire.Change) bool {
+		isDeleted := oldest.Sequence <= sequence
+		if isDeleted {
+			l.tailSize -= GetChangeSize(&oldest)
+		}
+		return isDeleted
+	})
+}
+
+// feedFloors is what a wire.FeedUpdate must meet. None of its fields ever decreases.
+type feedFloors struct {
+	generation     uint64
+	catalogVersion wire.Version
+	watermark      wire.Epoch
+}
+
+// applyUpdate needs no recorded result: a segment that is neither in the table nor accepted now is never accepted
+// later, because the floors and the start of the tail only rise, and no seed returns to the table. So it is garbage.
+func (l *ChangeLog) applyUpdate(update *wire.FeedUpdate, floors feedFloors, effect *Effect) {
+	if update.Generation != floors.generation {
+		effect.Result.Status = wire.StatusOutdated
+		return
+	}
+	for index, segment := range update.Segments {
+		row, hasRow := l.segments.findItem(segment.LastSequence)
+		hasRow = hasRow && row.FirstSequence == segment.FirstSequence
+		isPlacementValid := update.CatalogVersion >= floors.catalogVersion && segment.OldestEpoch >= floors.watermark
+		switch {
+		case hasRow && row.Object.Seed == segment.Object.Seed:
+			if segment.CountedVersion >= row.CountedVersion {
+				l.storeSegment(segment)
+			}
+		case isPlacementValid && hasRow && index < len(update.ReplacedSeeds) && row.Object.Seed == update.ReplacedSeeds[index]:
+			l.storeSegment(segment)
+			effect.Superseded = append(effect.Superseded, new(row.Object))
+		case isPlacementValid && segment.FirstSequence == l.GetTailStart() && segment.FirstSequence <= segment.LastSequence && segment.LastSequence <= l.sequence:
+			l.storeSegment(segment)
+			l.trimTail(segment.LastSequence)
+		default:
+			effect.Result.Status, effect.Superseded = wire.StatusOutdated, append(effect.Superseded, new(segment.Object))
+		}
+	}
+	l.expireChanges(update.ExpiredSequence, effect)
+	for l.segments.getCount() > MaxSegmentCount {
+		oldest, _ := l.segments.getOldest()
+		l.expireChanges(oldest.LastSequence, effect)
+	}
+}
