@@ -126,8 +126,8 @@ func TestFreshValuesSettleInBatchesAndLeaveNoGarbage(t *testing.T) {
 		}
 		f.require((len(writes)-settledCount)<<10 <= index.DefaultFreshBudget, "only %d of %d values have settled", settledCount, len(writes))
 		f.syncDisks(f.ListNodes())
-		objectCount, pageCount := len(f.listCopies()), f.getStatus().PageCount
-		f.require(objectCount <= settledCount+pageCount, "the disks have %d objects for %d values and %d pages", objectCount, settledCount, pageCount)
+		objectCount, pageCount := len(f.listCopies()), f.getStatus().PageCount+f.getStatus().SegmentCount
+		f.require(objectCount <= settledCount+pageCount, "the disks have %d objects for %d values and %d pages and segments", objectCount, settledCount, pageCount)
 		f.restartAll()
 		f.requireValues(writes)
 	}

@@ -18,6 +18,7 @@ const (
 	programStream
 	upgradeStream
 	zoneStream
+	feedStream
 )
 
 // From firstLargeBudgetSeed on, recent holds many records through rotations, snapshots and relocations. Such a
@@ -69,6 +70,7 @@ func drawScenario(seed uint64) scenario {
 		tuning.LargeGroupSize, tuning.FreshValueSize, tuning.FreshBudget = 1, 400, drawElement(random, 1, 500, 2000)
 		drawn.Workload.ValueSizes = append(drawn.Workload.ValueSizes, tuning.FreshValueSize, tuning.FreshValueSize+1)
 	}
+	drawn.addFeed(simenv.NewRandom(seed, feedStream))
 	drawn.Config.Programs = drawPrograms(drawn.Config)
 	return drawn
 }

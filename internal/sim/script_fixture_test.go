@@ -33,13 +33,15 @@ type fixture struct {
 	lastRequestID uint64
 }
 
-// newConfig returns 10 nodes with groups of 5. They have no cache, which would hide a deleted object.
+// newConfig returns 10 nodes with groups of 5. They have no cache and retain no superseded value, either of which would
+// hide the deletion of an object.
 func newConfig() sim.Config {
 	config := sim.Config{
 		Seed: 1, NodeCount: 10, ShardCount: 1,
 		Settings: wire.Settings{EpochDuration: 2 * time.Second, RelocationPeriod: 1000 * time.Hour, IsRelocationPaused: true},
 	}
 	config.Tuning.GroupSize, config.Tuning.CopyCount, config.Tuning.DeletionDelay = 5, 3, 100*time.Millisecond
+	config.Tuning.SkipsValueRetention = true
 	return config
 }
 

@@ -25,8 +25,9 @@ const (
 // that would have deleted them. That costs one record for a batch, and no message. The watermark collects the values of
 // a queue that is lost.
 type retentionQueue struct {
-	store  *Store
-	bounds wire.QueueBounds
+	store      *Store
+	isDisabled bool
+	bounds     wire.QueueBounds
 	// filling is the batch after bounds.End. head, unless nil, is the batch at bounds.Head.
 	filling                    []wire.ShardReference
 	head                       *wire.RetainedValues
@@ -35,9 +36,9 @@ type retentionQueue struct {
 
 // DeleteSuperseded is DeleteLater for objects that a state has referred to. It keeps those that the change feed may need.
 func (s *Store) DeleteSuperseded(shard wire.ShardID, references ...*wire.Reference) {
-	settings, now := &s.directory.Catalog.Settings, s.endpoint.GetTimestamp()
+	expiredAt := s.endpoint.GetTimestamp().Add(-s.directory.Catalog.Settings.GetFeedRetention() - maxCommitDelay)
 	for _, reference := range references {
-		if reference.Seed.IsFeedValue() && reference.PlacedAt.Add(settings.GetFeedRetention()+maxCommitDelay) > now && !s.IsSpaceShort() {
+		if mayBeInFeed := reference.Seed.IsFeedValue() && reference.PlacedAt > expiredAt; mayBeInFeed && !s.retained.isDisabled && !s.IsSpaceShort() {
 			s.retained.addValue(wire.ShardReference{Shard: shard, Object: *reference})
 		} else {
 			s.DeleteLater(shard, reference)
@@ -56,13 +57,16 @@ func getRetainedKey(number uint64) []byte {
 }
 
 func (q *retentionQueue) addValue(value wire.ShardReference) {
-	if q.filling = append(q.filling, value); len(q.filling) >= maxRetainedBatchCount {
+	if q.filling = append(q.filling, value); len(q.filling) >= maxRetainedBatchCount || q.store.endpoint.Disk.IsNearlyFull() {
 		q.writeBatch()
 	}
 	q.scheduleTick()
 }
 
 func (q *retentionQueue) writeBatch() {
+	if len(q.filling) == 0 {
+		return
+	}
 	batch := &wire.RetainedValues{SupersededAt: q.store.endpoint.GetTimestamp(), Values: q.filling}
 	q.filling = nil
 	q.bounds.End++
@@ -70,7 +74,13 @@ func (q *retentionQueue) writeBatch() {
 }
 
 func (q *retentionQueue) writeWithBounds(mutation env.Mutation) {
-	q.store.endpoint.Disk.Write([]env.Mutation{mutation, {Key: []byte(retainedBoundsKey), Value: wire.EncodeDiskRecord(&q.bounds)}}, nil)
+	disk := q.store.endpoint.Disk
+	var onDurable func()
+	// A full cluster does not relocate, so no watermark would collect the values of a batch that a crash loses.
+	if disk.IsNearlyFull() {
+		onDurable = func() {}
+	}
+	disk.Write([]env.Mutation{mutation, {Key: []byte(retainedBoundsKey), Value: wire.EncodeDiskRecord(&q.bounds)}}, onDurable)
 }
 
 func (q *retentionQueue) scheduleTick() {
@@ -78,10 +88,8 @@ func (q *retentionQueue) scheduleTick() {
 		return
 	}
 	q.isTickScheduled = true
-	q.store.endpoint.Clock.RunAfter(retentionTickInterval, func() {
-		if q.isTickScheduled = false; len(q.filling) > 0 {
-			q.writeBatch()
-		}
+	q.store.endpoint.Clock.RunAfter(min(retentionTickInterval, q.store.directory.Catalog.Settings.GetFeedRetention()), func() {
+		q.isTickScheduled = false
 		q.releaseBatches()
 		q.scheduleTick()
 	})
@@ -90,6 +98,7 @@ func (q *retentionQueue) scheduleTick() {
 // releaseBatches deletes the values of the batches that are due, as far as the collector has room for them.
 func (q *retentionQueue) releaseBatches() {
 	s := q.store
+	q.writeBatch()
 	switch {
 	case q.isReading || q.bounds.Head == q.bounds.End:
 	case q.head == nil:

@@ -23,20 +23,24 @@ const (
 // spaceMonitor estimates whether the cluster is about to refuse writes for lack of space. One full disk in a large
 // cluster is no shortage, because puts use spares.
 type spaceMonitor struct {
-	endpoint             *rpc.Endpoint
-	directory            *directory.Directory
+	endpoint  *rpc.Endpoint
+	directory *directory.Directory
+	// onShortage runs when a shortage begins.
+	onShortage           func()
 	polledAt, shortUntil time.Duration
+	// wasNearlyFull describes this node's disk at polledAt.
+	wasNearlyFull bool
 }
 
 // isSpaceShort returns the last estimate, and starts a poll if one is due. So a node that never asks sends nothing.
 func (m *spaceMonitor) isSpaceShort() bool {
 	now, interval := m.endpoint.Clock.Now(), spacePollInterval
-	isShort := now < m.shortUntil
-	if !isShort && !m.endpoint.Disk.IsNearlyFull() {
+	isShort, isNearlyFull := now < m.shortUntil, m.endpoint.Disk.IsNearlyFull()
+	if !isShort && !isNearlyFull {
 		interval *= time.Duration(1 + len(m.directory.Catalog.Roster.Order)/nodesPerPollInterval)
 	}
-	if now >= m.polledAt+interval {
-		m.polledAt = now
+	if now >= m.polledAt+interval || isNearlyFull && !m.wasNearlyFull {
+		m.polledAt, m.wasNearlyFull = now, isNearlyFull
 		m.pollSample()
 	}
 	return isShort
@@ -62,10 +66,11 @@ func (m *spaceMonitor) pollSample() {
 
 func (m *spaceMonitor) recordShortage() {
 	now := m.endpoint.Clock.Now()
-	if now >= m.shortUntil {
+	wasShort := now < m.shortUntil
+	if m.shortUntil = now + shortageDuration; !wasShort {
 		m.endpoint.Logger.Warn("disks are nearly full, so the change feed keeps only its newest changes")
+		m.onShortage()
 	}
-	m.shortUntil = now + shortageDuration
 }
 
 func (m *spaceMonitor) handleRequest(caller rpc.Caller, _ *wire.SpaceRequest) {

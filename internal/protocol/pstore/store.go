@@ -20,6 +20,9 @@ type Config struct {
 	CacheSize int64
 	// DeletionDelay is how long a superseded object stays readable.
 	DeletionDelay time.Duration
+	// SkipsValueRetention deletes superseded values although the change feed refers to them. It is for tests, in which
+	// the retention would hide a deletion that is too early.
+	SkipsValueRetention bool
 }
 
 // Store is one node's part of the p-store: it holds copies, and puts and gets objects for this node.
@@ -71,7 +74,8 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 			delay: config.DeletionDelay, watermarks: make([]wire.Epoch, shards.GetShardCount()+1), unconfirmed: map[wire.NodeID][]wire.Deletion{},
 		},
 	}
-	s.retained.store, s.space = s, spaceMonitor{endpoint: endpoint, directory: shards}
+	s.retained = retentionQueue{store: s, isDisabled: config.SkipsValueRetention}
+	s.space = spaceMonitor{endpoint: endpoint, directory: shards, onShortage: s.retained.releaseBatches}
 	rpc.Handle(endpoint, s.space.handleRequest)
 	rpc.Handle(endpoint, s.handlePut)
 	rpc.Handle(endpoint, s.handleFetchCopy)

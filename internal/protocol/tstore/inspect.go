@@ -41,6 +41,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 			Watermark: state.Watermark, Version: state.Metadata.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.hasLeader(),
 		}
 		status.Format, status.WriteIDFloor = g.descriptor.GetFormat(), state.Metadata.WriteIDTime
+		status.SegmentCount = state.GetChangeLog().GetSegmentCount()
 		status.SetNextFormatFields(&state.Metadata)
 		status.ExpiresCurrentIDs = s.endpoint.HasClusterTime() && status.WriteIDFloor > s.endpoint.GetTimestamp().Add(2*wire.MaxClockSkew)
 		status.NewestWriteTime = state.GetNewestWriteTime(s.endpoint.GetTimestamp())

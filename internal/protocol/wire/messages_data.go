@@ -224,6 +224,8 @@ type ShardStatus struct {
 	SettingsVersion Version
 	// OldestEpoch is the least epoch of the group and its objects.
 	OldestEpoch Epoch
+	// SegmentCount counts the segments of the change feed.
+	SegmentCount int
 }
 
 // GossipRequest lists the revision of each of the sender's descriptors. A peer with newer ones sends them.
