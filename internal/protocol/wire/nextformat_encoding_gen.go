@@ -311,11 +311,11 @@ func (z *ShardMetadata) Msgsize() (s int) {
 	return
 }
 
-// marshal32Fields omits any later fields
-func (z *ShardStatus) marshal32Fields(b []byte) (o []byte, err error) {
+// marshal33Fields omits any later fields
+func (z *ShardStatus) marshal33Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 32
-	o = append(o, 0xdc, 0x0, 0x20)
+	// array header, size 33
+	o = append(o, 0xdc, 0x0, 0x21)
 	o = msgp.AppendUint8(o, uint8(z.Format))
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
@@ -356,16 +356,17 @@ func (z *ShardStatus) marshal32Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.RelayoutVersion))
 	o = msgp.AppendUint64(o, uint64(z.SettingsVersion))
 	o = msgp.AppendUint64(o, uint64(z.OldestEpoch))
+	o = msgp.AppendInt(o, z.SegmentCount)
 	o = msgp.AppendUint64(o, z.WriteCount)
 	o = msgp.AppendInt64(o, int64(z.LastWriteAt))
 	return
 }
 
-// marshal30Fields omits any later fields
-func (z *ShardStatus) marshal30Fields(b []byte) (o []byte, err error) {
+// marshal31Fields omits any later fields
+func (z *ShardStatus) marshal31Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 30
-	o = append(o, 0xdc, 0x0, 0x1e)
+	// array header, size 31
+	o = append(o, 0xdc, 0x0, 0x1f)
 	o = msgp.AppendUint8(o, uint8(z.Format))
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
@@ -406,6 +407,7 @@ func (z *ShardStatus) marshal30Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.RelayoutVersion))
 	o = msgp.AppendUint64(o, uint64(z.SettingsVersion))
 	o = msgp.AppendUint64(o, uint64(z.OldestEpoch))
+	o = msgp.AppendInt(o, z.SegmentCount)
 	return
 }
 
@@ -413,9 +415,9 @@ func (z *ShardStatus) marshal30Fields(b []byte) (o []byte, err error) {
 func (z *ShardStatus) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
 	case !isZero(z.WriteCount), !isZero(z.LastWriteAt):
-		return z.marshal32Fields(b)
+		return z.marshal33Fields(b)
 	default:
-		return z.marshal30Fields(b)
+		return z.marshal31Fields(b)
 	}
 }
 
@@ -764,6 +766,14 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SegmentCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SegmentCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.WriteCount, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "WriteCount")
@@ -798,7 +808,7 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardStatus) Msgsize() (s int) {
-	s = 3 + msgp.Uint8Size + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	s = 3 + msgp.Uint8Size + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

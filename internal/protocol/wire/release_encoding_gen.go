@@ -256,8 +256,8 @@ func (z *ShardMetadata) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 30
-	o = append(o, 0xdc, 0x0, 0x1e)
+	// array header, size 31
+	o = append(o, 0xdc, 0x0, 0x1f)
 	o = msgp.AppendUint8(o, uint8(z.Format))
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
@@ -298,6 +298,7 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.RelayoutVersion))
 	o = msgp.AppendUint64(o, uint64(z.SettingsVersion))
 	o = msgp.AppendUint64(o, uint64(z.OldestEpoch))
+	o = msgp.AppendInt(o, z.SegmentCount)
 	return
 }
 
@@ -309,8 +310,8 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 30 {
-		err = msgp.ArrayError{Wanted: 30, Got: zb0001}
+	if zb0001 != 31 {
+		err = msgp.ArrayError{Wanted: 31, Got: zb0001}
 		return
 	}
 	{
@@ -557,13 +558,18 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.OldestEpoch = Epoch(zb0020)
 	}
+	z.SegmentCount, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SegmentCount")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardStatus) Msgsize() (s int) {
-	s = 3 + msgp.Uint8Size + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 3 + msgp.Uint8Size + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize
 	return
 }
 
