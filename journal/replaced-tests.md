@@ -337,3 +337,11 @@ Each of 100 scripts, or its adapted copy, ran once at 9634a06 on a busy machine.
 | `kb6_late_reference_lists_missing_copy` | Exit code 2: it waits for a value in Pebble's log, which a commit no longer syncs. A copy that also searches the doublewrite files exits with 0 in 4 of 4 runs, and shows the bug at 17a5f10 in 4 of 6. The reviewer wrote that copy, and nobody else has checked it. |
 | `nginx_gzip_weak_etag` | Exit code 2 without `JS_CLIENT`, and 0 with it |
 | Adapted `outdated_roster_renews_lease_after_reset` | Changed contract: it only adds the waiver of the node that is cut off. |
+
+## Changed for the change feed, unreviewed
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestWriteCost` | The limit is 50 datagrams a write instead of 47.5. | Segments keep the values that are overwritten before their offload: 48.3 datagrams instead of 45.8. |
+| `TestFreshValuesSettleInBatchesAndLeaveNoGarbage` | It allows one object for each segment in the shard's status. | Segments are live objects. |
+| The simulator's fixture, and a third of the seeds | They set `SkipsValueRetention`. | Superseded values then go as early as before, so the retention hides no early deletion. |

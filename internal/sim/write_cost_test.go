@@ -89,7 +89,7 @@ func TestWriteCost(t *testing.T) {
 	}
 	t.Logf("%.1f messages, %.1f datagrams, %.2f syncs; median %v, p99 %v", total.messages, total.datagrams, syncCount, median, load.latencies[load.writeCount*99/100])
 	if flag.Lookup("write-cost.nodes").DefValue == fmt.Sprint(config.NodeCount) {
-		f.require(total.datagrams < 47.5 && median < 60*time.Millisecond, "expected under 47.5 datagrams a write, and a median under 60 ms")
+		f.require(total.datagrams < 50 && median < 60*time.Millisecond, "expected under 50 datagrams a write, and a median under 60 ms")
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 	maxSizeFactor   = 16
 	// maxSegmentsPerUpdate bounds the puts that a leader runs at a time.
 	maxSegmentsPerUpdate = 8
+	// segmentCopyCount is the number of a value's copies that an insider cannot locate. A segment has no other copies.
+	segmentCopyCount = 8
 	// planInterval is the least time between two passes over a shard's log, and failureBackoff that after a failure.
 	planInterval   = 50 * time.Millisecond
 	failureBackoff = 500 * time.Millisecond
@@ -165,7 +167,9 @@ func (u *update) storeRuns(runs [][]wire.Change, done func(isStored bool)) {
 // putObject stores data under a random name, so that nobody can compute any of its holders.
 func (u *update) putObject(data []byte, done func(*wire.Reference, error)) {
 	name := string(binary.BigEndian.AppendUint64(nil, u.endpoint.Random.Uint64()))
-	u.objects.Put(u.newOperation(u.shard), name, data, func(reference *wire.Reference, sequences []wire.CopySequence, err error) {
+	operation := u.newOperation(u.shard)
+	operation.MaxCopyCount = segmentCopyCount
+	u.objects.Put(operation, name, data, func(reference *wire.Reference, sequences []wire.CopySequence, err error) {
 		if err == nil {
 			u.copySequences = append(u.copySequences, sequences...)
 		}
@@ -178,22 +182,18 @@ func (u *update) putSegment(changes []wire.Change, done func(wire.Segment, error
 		if err != nil {
 			done(wire.Segment{}, err)
 		} else {
-			done(u.describeSegment(reference, changes), nil)
+			done(describeSegment(reference, changes), nil)
 		}
 	})
 }
 
 // describeSegment returns the row of the object that holds changes.
-func (s *services) describeSegment(object *wire.Reference, changes []wire.Change) wire.Segment {
-	last, holders := &changes[len(changes)-1], s.directory.Catalog.Roster.Holders
-	segment := wire.Segment{
-		FirstSequence: changes[0].Sequence, LastSequence: last.Sequence, LastTime: last.Time, Object: *object,
-		OldestEpoch: object.Epoch, MinCopyCount: uint8(holders.GetReportedCopyCount(object.Holders.GetNodes())), CountedVersion: holders.Version,
-	}
+func describeSegment(object *wire.Reference, changes []wire.Change) wire.Segment {
+	last := &changes[len(changes)-1]
+	segment := wire.Segment{FirstSequence: changes[0].Sequence, LastSequence: last.Sequence, LastTime: last.Time, Object: *object, OldestEpoch: object.Epoch}
 	for index := range changes {
 		if value := changes[index].Record.Value; value != nil {
 			segment.OldestEpoch = min(segment.OldestEpoch, value.Epoch)
-			segment.MinCopyCount = min(segment.MinCopyCount, uint8(holders.GetReportedCopyCount(value.Holders.GetNodes())))
 		}
 	}
 	return segment

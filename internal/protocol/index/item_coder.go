@@ -93,7 +93,6 @@ func (c *itemCoder) codeSegment(segment, previous *wire.Segment) {
 	codeInteger(c, &segment.LastTime, previous.LastTime)
 	c.codeReference(&segment.Object, &previous.Object)
 	codeInteger(c, &segment.OldestEpoch, segment.Object.Epoch)
-	codeInteger(c, &segment.MinCopyCount, previous.MinCopyCount)
 	codeInteger(c, &segment.CountedVersion, previous.CountedVersion)
 }
 

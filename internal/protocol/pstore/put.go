@@ -1,6 +1,7 @@
 package pstore
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -69,6 +70,7 @@ func (s *Store) Put(operation Operation, name string, data []byte, done func(*wi
 		Epoch: descriptor.Group.Epoch, PlacedAt: s.endpoint.GetPlacementTime(descriptor.DrawnAt),
 	}
 	reference.Seed.SetFeedValue(operation.IsFeedValue)
+	copyCount := min(roster.CopyCount, cmp.Or(operation.MaxCopyCount, roster.CopyCount))
 	p := &put{
 		store: s, reference: reference, holderSet: roster.Holders,
 		request: &wire.PutRequest{
@@ -76,7 +78,7 @@ func (s *Store) Put(operation Operation, name string, data []byte, done func(*wi
 			SyncDelayMillis: uint16(operation.SyncDelay.Milliseconds()),
 		},
 		sequence:  roster.Order.NewHolderSequence(name, reference.Seed),
-		copyCount: roster.CopyCount, requiredCount: placement.GetRequiredCopyCount(len(roster.Order), roster.CopyCount),
+		copyCount: copyCount, requiredCount: placement.GetRequiredCopyCount(len(roster.Order), copyCount),
 	}
 	p.race = rpc.Race{
 		Class: operation.Class, Deadline: operation.Deadline + operation.SyncDelay, RunRound: p.runRound,

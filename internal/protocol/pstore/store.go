@@ -56,6 +56,8 @@ type Operation struct {
 	Trace *rpc.Trace
 	// FreesSpace sets wire.PutRequest.FreesSpace.
 	FreesSpace bool
+	// MaxCopyCount, unless zero, lowers the roster's copy count for a put. The zones may need further copies.
+	MaxCopyCount int
 	// IsFeedValue marks the seed of a put, as wire.Seed.IsFeedValue describes.
 	IsFeedValue bool
 	// SyncDelay, unless zero, marks a put as one of a batch, whose copies share datagrams and syncs. It is at least

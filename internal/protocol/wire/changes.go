@@ -56,9 +56,9 @@ type Segment struct {
 	// LastTime is the time of the last change.
 	LastTime Timestamp
 	Object   Reference
-	// OldestEpoch, MinCopyCount and CountedVersion are those of Page, over Object and the values that it refers to.
-	OldestEpoch    Epoch
-	MinCopyCount   uint8
+	// OldestEpoch is the least epoch of Object and of the values that it refers to.
+	OldestEpoch Epoch
+	// CountedVersion, unless zero, is a version of the roster in which those objects had enough copies on active nodes.
 	CountedVersion Version
 }
 

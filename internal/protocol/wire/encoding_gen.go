@@ -997,6 +997,221 @@ func (z CatalogRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.Sequence)
+	o, err = z.Record.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Record")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsOverwritten)
+	o = msgp.AppendUint64(o, uint64(z.Token))
+	o = msgp.AppendInt64(o, int64(z.Time))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsOverwritten, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOverwritten")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+			z.Token = TokenTag(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
+			z.Time = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Change) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Record.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ChangePosition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendUint64(o, z.Sequence)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ChangePosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ChangePosition) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ChangedKey) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendUint64(o, uint64(z.Key))
+	o = msgp.AppendInt64(o, int64(z.Time))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ChangedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Key")
+				return
+			}
+			z.Key = KeyHash(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
+			z.Time = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ChangedKey) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Charge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1396,8 +1611,8 @@ func (z *ClusterID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CommandFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, z.Kind)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendUint64(o, uint64(z.Token))
@@ -1421,6 +1636,7 @@ func (z *CommandFields) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendUint64(o, uint64(z.Merged[za0002].Token))
 	}
+	o = msgp.AppendInt64(o, int64(z.ProposedAt))
 	return
 }
 
@@ -1432,8 +1648,8 @@ func (z *CommandFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Kind, bts, err = msgp.ReadUint8Bytes(bts)
@@ -1526,6 +1742,15 @@ func (z *CommandFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
+	{
+		var zb0007 int64
+		zb0007, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ProposedAt")
+			return
+		}
+		z.ProposedAt = Timestamp(zb0007)
+	}
 	o = bts
 	return
 }
@@ -1540,6 +1765,7 @@ func (z *CommandFields) Msgsize() (s int) {
 	for za0002 := range z.Merged {
 		s += 1 + z.Merged[za0002].Write.Msgsize() + msgp.Uint64Size
 	}
+	s += msgp.Int64Size
 	return
 }
 
@@ -3251,6 +3477,130 @@ func (z *Epoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Epoch) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FeedUpdate) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendUint64(o, z.ExpiredSequence)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
+	for za0001 := range z.Segments {
+		o, err = z.Segments[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Segments", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReplacedSeeds)))
+	for za0002 := range z.ReplacedSeeds {
+		o = msgp.AppendBytes(o, (z.ReplacedSeeds[za0002])[:])
+	}
+	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FeedUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ExpiredSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiredSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Segments")
+			return
+		}
+		if cap(z.Segments) >= int(zb0002) {
+			z.Segments = (z.Segments)[:zb0002]
+		} else {
+			z.Segments = make([]Segment, zb0002)
+		}
+		for za0001 := range z.Segments {
+			bts, err = z.Segments[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Segments", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacedSeeds")
+			return
+		}
+		if cap(z.ReplacedSeeds) >= int(zb0003) {
+			z.ReplacedSeeds = (z.ReplacedSeeds)[:zb0003]
+		} else {
+			z.ReplacedSeeds = make([]Seed, zb0003)
+		}
+		for za0002 := range z.ReplacedSeeds {
+			bts, err = msgp.ReadExactBytes(bts, (z.ReplacedSeeds[za0002])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "ReplacedSeeds", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatalogVersion")
+				return
+			}
+			z.CatalogVersion = Version(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FeedUpdate) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Segments {
+		s += z.Segments[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.ReplacedSeeds) * (16 * (msgp.ByteSize))) + msgp.Uint64Size
 	return
 }
 
@@ -8090,6 +8440,59 @@ func (z *PutRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z QueueBounds) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Head)
+	o = msgp.AppendUint64(o, z.End)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *QueueBounds) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Head, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Head")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.End, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z QueueBounds) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RaftMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 12
@@ -10500,6 +10903,119 @@ func (z *Result) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RetainedValues) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, int64(z.SupersededAt))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
+	for za0001 := range z.Values {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint16(o, uint16(z.Values[za0001].Shard))
+		o, err = z.Values[za0001].Object.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Values", za0001, "Object")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RetainedValues) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SupersededAt")
+				return
+			}
+			z.SupersededAt = Timestamp(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Values")
+			return
+		}
+		if cap(z.Values) >= int(zb0003) {
+			z.Values = (z.Values)[:zb0003]
+		} else {
+			z.Values = make([]ShardReference, zb0003)
+		}
+		for za0001 := range z.Values {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Values", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				{
+					var zb0005 uint16
+					zb0005, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Values", za0001, "Shard")
+						return
+					}
+					z.Values[za0001].Shard = ShardID(zb0005)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Values[za0001].Object.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Values", za0001, "Object")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RetainedValues) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Values {
+		s += 1 + msgp.Uint16Size + z.Values[za0001].Object.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RewriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -10785,10 +11301,115 @@ func (z *Seed) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, z.FirstSequence)
+	o = msgp.AppendUint64(o, z.LastSequence)
+	o = msgp.AppendInt64(o, int64(z.LastTime))
+	o, err = z.Object.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Object")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.OldestEpoch))
+	o = msgp.AppendUint64(o, uint64(z.CountedVersion))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.FirstSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LastSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastTime")
+				return
+			}
+			z.LastTime = Timestamp(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Object.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Object")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldestEpoch")
+				return
+			}
+			z.OldestEpoch = Epoch(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CountedVersion")
+				return
+			}
+			z.CountedVersion = Version(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Segment) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + z.Object.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendDuration(o, z.EpochDuration)
 	o = msgp.AppendDuration(o, z.RelocationPeriod)
 	o = msgp.AppendBool(o, z.IsRelocationPaused)
@@ -10812,6 +11433,7 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Format))
 	o = msgp.AppendUint8(o, z.BlockedPercent)
 	o = msgp.AppendBool(o, z.ToleratesZoneLoss)
+	o = msgp.AppendDuration(o, z.FeedRetention)
 	return
 }
 
@@ -11044,6 +11666,14 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FeedRetention, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FeedRetention")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11058,7 +11688,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 3 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes)) + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (15 * (msgp.Int64Size)) + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize
+	s = 3 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes)) + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (15 * (msgp.Int64Size)) + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize
 	return
 }
 
@@ -11091,10 +11721,137 @@ func (z ShardID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ShardReference) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, uint16(z.Shard))
+	o, err = z.Object.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Object")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ShardReference) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Object.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Object")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ShardReference) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + z.Object.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SpaceReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBool(o, z.IsNearlyFull)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SpaceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.IsNearlyFull, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsNearlyFull")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SpaceReply) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SpaceRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 0
+	o = append(o, 0x90)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SpaceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 0 {
+		err = msgp.ArrayError{Wanted: 0, Got: zb0001}
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SpaceRequest) Msgsize() (s int) {
+	s = 1
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 2
@@ -11198,6 +11955,31 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.LegacyTombstones[za0009].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "LegacyTombstones", za0009)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.ChangeSequence)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
+	for za0010 := range z.Segments {
+		o, err = z.Segments[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Segments", za0010)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+	for za0011 := range z.Changes {
+		o, err = z.Changes[za0011].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes", za0011)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ChangedKeys)))
+	for za0012 := range z.ChangedKeys {
+		o, err = z.ChangedKeys[za0012].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ChangedKeys", za0012)
 			return
 		}
 	}
@@ -11639,6 +12421,77 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ChangeSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChangeSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0020 uint32
+		zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Segments")
+			return
+		}
+		if cap(z.Segments) >= int(zb0020) {
+			z.Segments = (z.Segments)[:zb0020]
+		} else {
+			z.Segments = make([]Segment, zb0020)
+		}
+		for za0010 := range z.Segments {
+			bts, err = z.Segments[za0010].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Segments", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0021 uint32
+		zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes")
+			return
+		}
+		if cap(z.Changes) >= int(zb0021) {
+			z.Changes = (z.Changes)[:zb0021]
+		} else {
+			z.Changes = make([]Change, zb0021)
+		}
+		for za0011 := range z.Changes {
+			bts, err = z.Changes[za0011].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes", za0011)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0022 uint32
+		zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChangedKeys")
+			return
+		}
+		if cap(z.ChangedKeys) >= int(zb0022) {
+			z.ChangedKeys = (z.ChangedKeys)[:zb0022]
+		} else {
+			z.ChangedKeys = make([]ChangedKey, zb0022)
+		}
+		for za0012 := range z.ChangedKeys {
+			bts, err = z.ChangedKeys[za0012].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ChangedKeys", za0012)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11688,6 +12541,18 @@ func (z *State) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize + (len(z.TermEnds) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BytesPrefixSize + len(z.LegacyImports) + msgp.ArrayHeaderSize
 	for za0009 := range z.LegacyTombstones {
 		s += z.LegacyTombstones[za0009].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0010 := range z.Segments {
+		s += z.Segments[za0010].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0011 := range z.Changes {
+		s += z.Changes[za0011].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0012 := range z.ChangedKeys {
+		s += z.ChangedKeys[za0012].Msgsize()
 	}
 	return
 }
@@ -12661,8 +13526,8 @@ func (z *SurvivorRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OldSeeds)))
 	for za0001 := range z.OldSeeds {
 		o = msgp.AppendBytes(o, (z.OldSeeds[za0001])[:])
@@ -12705,6 +13570,14 @@ func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.MergedSeedPrefixes)))
 	for za0009 := range z.MergedSeedPrefixes {
 		o = msgp.AppendUint64(o, z.MergedSeedPrefixes[za0009])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ImportedRecords)))
+	for za0010 := range z.ImportedRecords {
+		o, err = z.ImportedRecords[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportedRecords", za0010)
+			return
+		}
 	}
 	return
 }
@@ -12988,6 +13861,27 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0015 uint32
+		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportedRecords")
+			return
+		}
+		if cap(z.ImportedRecords) >= int(zb0015) {
+			z.ImportedRecords = (z.ImportedRecords)[:zb0015]
+		} else {
+			z.ImportedRecords = make([]Record, zb0015)
+		}
+		for za0010 := range z.ImportedRecords {
+			bts, err = z.ImportedRecords[za0010].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportedRecords", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13010,7 +13904,10 @@ func (z *Swap) Msgsize() (s int) {
 	for za0008 := range z.LostRanges {
 		s += 1 + msgp.StringPrefixSize + len(z.LostRanges[za0008].Start) + msgp.StringPrefixSize + len(z.LostRanges[za0008].End)
 	}
-	s += msgp.ArrayHeaderSize + (len(z.MergedSeedPrefixes) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.MergedSeedPrefixes) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0010 := range z.ImportedRecords {
+		s += z.ImportedRecords[za0010].Msgsize()
+	}
 	return
 }
 
