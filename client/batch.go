@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -31,6 +32,11 @@ type GetResult struct {
 // GetMany returns one result for each of keys, in order, with one request for up to 32 keys. Each read is linearizable
 // by itself: the results are no snapshot. Without a deadline in ctx, the timeout is 5 s for each request.
 func (client *Client) GetMany(ctx context.Context, keys []string) []GetResult {
+	return client.GetManyIfChanged(ctx, keys, nil)
+}
+
+// GetManyIfChanged is like GetMany, but a key whose entry in knownVersions is still current gets ErrNotModified and no value.
+func (client *Client) GetManyIfChanged(ctx context.Context, keys []string, knownVersions map[string]uint64) []GetResult {
 	results := make([]GetResult, len(keys))
 	var group sync.WaitGroup
 	slots := make(chan struct{}, maxConcurrentBatches)
@@ -47,11 +53,11 @@ func (client *Client) GetMany(ctx context.Context, keys []string) []GetResult {
 		if results[index].Err = checkKey(key); results[index].Err != nil {
 			continue
 		}
-		size := len("&key=") + len(url.QueryEscape(key))
-		if len(batch) == publicapi.MaxBatchKeys || querySize+size > publicapi.MaxBatchQuerySize {
+		size := getMaxQuerySize(key)
+		if !fitsInRequest(len(batch)+1, querySize+size) {
 			sendBatch()
 		}
-		batch, querySize = append(batch, batchKey{key, &results[index]}), querySize+size
+		batch, querySize = append(batch, batchKey{key, knownVersions[key], &results[index]}), querySize+size
 	}
 	sendBatch()
 	group.Wait()
@@ -59,8 +65,9 @@ func (client *Client) GetMany(ctx context.Context, keys []string) []GetResult {
 }
 
 type batchKey struct {
-	key    string
-	result *GetResult
+	key          string
+	knownVersion uint64
+	result       *GetResult
 }
 
 // readBatch collects results from any attempts. Each later attempt asks only for the keys that still lack one.
@@ -85,17 +92,20 @@ func (client *Client) readBatch(ctx context.Context, missing []batchKey, release
 			decoded := GetResult{Item: Item{Value: result.GetValue(), Version: result.Version}}
 			if result.Problem == publicapi.ErrKeyNotFound.Type {
 				decoded.Err = ErrNotFound
+			} else if result.Status == http.StatusNotModified {
+				decoded.Err = ErrNotModified
 			} else if result.Status != http.StatusOK {
 				reply.problem = &Problem{Type: result.Problem, Title: result.Problem, Status: result.Status}
 				releaseSlot()
 				continue
 			}
 			missing = slices.DeleteFunc(missing, func(entry batchKey) bool {
-				if entry.key == result.GetKey() {
+				isAnswered := entry.key == result.GetKey() && (result.Status != http.StatusNotModified || result.Version == entry.knownVersion)
+				if isAnswered {
 					*entry.result = decoded
 					entry.result.Value = bytes.Clone(decoded.Value)
 				}
-				return entry.key == result.GetKey()
+				return isAnswered
 			})
 		}
 		call.request, requestChangedAt = newBatchRequest(missing[:min(maxKeyCount, len(missing))]), time.Now()
@@ -107,9 +117,30 @@ func (client *Client) readBatch(ctx context.Context, missing []batchKey, release
 }
 
 func newBatchRequest(batch []batchKey) *request {
-	query := url.Values{}
+	target := []byte(publicapi.BatchPath + "?")
 	for _, entry := range batch {
-		query.Add("key", entry.key)
+		target = appendKeyParameters(target, entry.key, entry.knownVersion, entry.knownVersion != 0)
 	}
-	return &request{method: http.MethodGet, target: publicapi.BatchPath + "?" + query.Encode(), maxResponseSize: len(batch) * maxBatchResultSize}
+	return &request{method: http.MethodGet, target: string(target), maxResponseSize: len(batch) * maxBatchResultSize}
+}
+
+// appendKeyParameters extends the query of a batch or a watch.
+func appendKeyParameters(target []byte, key string, knownVersion uint64, hasVersion bool) []byte {
+	if !bytes.HasSuffix(target, []byte("?")) {
+		target = append(target, '&')
+	}
+	if target = append(target, "key="+url.QueryEscape(key)...); hasVersion {
+		target = fmt.Appendf(target, "&%s=%d", publicapi.BatchVersionParameter, knownVersion)
+	}
+	return target
+}
+
+// getMaxQuerySize returns what key adds to a query, with any known version.
+func getMaxQuerySize(key string) int {
+	const maxVersionDigits = 20
+	return len("&key=") + len(url.QueryEscape(key)) + len("&"+publicapi.BatchVersionParameter+"=") + maxVersionDigits
+}
+
+func fitsInRequest(keyCount, querySize int) bool {
+	return keyCount <= publicapi.MaxBatchKeys && querySize <= publicapi.MaxBatchQuerySize
 }

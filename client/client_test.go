@@ -70,6 +70,11 @@ func TestOperationsAgainstTheServer(t *testing.T) {
 			t.Errorf("key %d: GetMany returned %+v, and Get %+v", index, result, item)
 		}
 	}
+	first, _ := client.Get(ctx, keys[0])
+	if results := client.GetManyIfChanged(ctx, []string{keys[0], keys[2], "absent"}, map[string]uint64{keys[0]: first.Version, keys[2]: first.Version, "absent": 1}); !errors.Is(results[0].Err, ErrNotModified) ||
+		results[0].Version != first.Version || string(results[1].Value) != keys[2] || !errors.Is(results[2].Err, ErrNotFound) {
+		t.Errorf("GetManyIfChanged returned %+v", results)
+	}
 	_, err = client.Put(ctx, "key", make([]byte, MaxValueSize+1))
 	expectError(err, ErrValueTooLarge)
 	_, err = client.Get(ctx, "")

@@ -35,11 +35,11 @@ var (
 
 // Errors that the client itself reports.
 var (
-	// ErrNotModified means that the version passed to GetIfChanged is still current.
+	// ErrNotModified means that the version passed to GetIfChanged or GetManyIfChanged is still current.
 	ErrNotModified = errors.New("the known version is still current")
 	// ErrUnavailable means that the context ended before any node gave a final answer. The error also
 	// wraps the context's error.
 	ErrUnavailable = errors.New("no node gave a final answer")
-	// ErrClosed means that Close was called.
+	// ErrClosed means that the Client or the Watch was closed.
 	ErrClosed = errors.New("the client is closed")
 )

@@ -27,7 +27,7 @@ const (
 // NewCommands returns the commands of this package. Their errors may implement interface{ ExitCode() int }.
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newGetCommand(), newPutCommand(), newDeleteCommand(), newResolveCommand(), newStatusCommand(),
+		newGetCommand(), newWatchCommand(), newPutCommand(), newDeleteCommand(), newResolveCommand(), newStatusCommand(),
 		newListCommand(), newImportCommand(), newExportCommand(), newBackupCommand(), newPlanCommand(), newEndpointsCommand(),
 	}
 }

@@ -23,7 +23,7 @@ type itemDocument struct {
 	publicapi.JSONKey
 	Value       *string `json:"value,omitempty"`
 	ValueBase64 []byte  `json:"value_base64,omitempty"`
-	Version     uint64  `json:"version,string"`
+	Version     uint64  `json:"version,string,omitzero"`
 }
 
 func newGetCommand() *cobra.Command {

@@ -1,31 +1,25 @@
 import { Call } from "./call.js";
-import { encodeKey, formatKeyParameter, parseJSONObject, parseVersion } from "./encoding.js";
+import { decodeBatchResult, fitsInRequest, formatKeyQuery, parseKnownVersions } from "./batch-encoding.js";
+import { encodeKey, formatKeyParameter, parseJSONObject } from "./encoding.js";
 import { ShiftKVError } from "./errors.js";
 import { awaitRead } from "./read.js";
-import { PROBLEM_TYPE_PREFIX } from "./reply.js";
 import { createReadRequest, type Transport } from "./transport.js";
-import type { CallOptions, Item, Key } from "./types.js";
+import type { CallOptions, Item, Key, KnownVersions } from "./types.js";
 
-const MAX_BATCH_KEYS = 32;
-/** Nodes and common proxies accept 8 KiB of request line and headers. */
-const MAX_BATCH_QUERY_SIZE = 6 << 10;
 const MAX_CONCURRENT_BATCHES = 4;
 /** Separates a download that has exceeded the transfer timeout from an aborted duplicate. */
 const MIN_TRUNCATION_DELAY_MS = 5000;
 
-type BatchResult = { status: number } & Partial<
-  Record<"key" | "key_base64" | "value" | "value_base64" | "version" | "problem", string>
->;
-
-/** Maps the query parameter of each key that has an answer to its item, or to undefined if it is absent. */
-type Items = Map<string, Item | undefined>;
+/** Maps the query of each key that has an answer to its item, or to undefined if it is absent. */
+type Items = Map<string, Item | "not-modified" | undefined>;
 
 export async function readKeys(
   transport: Transport,
   keys: readonly Key[],
-  options: CallOptions,
-): Promise<(Item | undefined)[]> {
-  const parameters = keys.map((key) => formatKeyParameter(encodeKey(key)));
+  options: CallOptions & KnownVersions,
+): Promise<(Item | "not-modified" | undefined)[]> {
+  const versions = parseKnownVersions(keys, options);
+  const parameters = keys.map((key, index) => formatKeyQuery(formatKeyParameter(encodeKey(key)), versions[index]));
   const batches = splitBatches(new Set(parameters));
   const items: Items = new Map();
   const runWorker = async () => {
@@ -37,7 +31,7 @@ export async function readKeys(
   return parameters.map((parameter) => {
     const item = items.get(parameter);
     // The results of a repeated key must not share a buffer.
-    return item && { ...item, value: item.value.slice() };
+    return typeof item === "object" ? { ...item, value: item.value.slice() } : item;
   });
 }
 
@@ -45,7 +39,7 @@ function splitBatches(parameters: Iterable<string>): string[][] {
   const batches: string[][] = [];
   for (const parameter of parameters) {
     const last = batches.at(-1);
-    if (last && last.length < MAX_BATCH_KEYS && last.join("&").length + parameter.length < MAX_BATCH_QUERY_SIZE) {
+    if (last && fitsInRequest([...last, parameter])) {
       last.push(parameter);
     } else {
       batches.push([parameter]);
@@ -72,25 +66,21 @@ async function readBatch(transport: Transport, missing: string[], items: Items, 
       requestChangedAt = performance.now();
     }
     const { results } = parseJSONObject(reply.body);
-    for (const result of reply.status === 200 && Array.isArray(results) ? (results as BatchResult[]) : []) {
-      const parameter = formatKeyParameter(decodeBytes(result.key, result.key_base64));
-      const [version, code] = [parseVersion(result.version), result.problem?.replace(PROBLEM_TYPE_PREFIX, "")];
-      if (result.status === 200 && version) {
-        items.set(parameter, { value: decodeBytes(result.value, result.value_base64), version });
-      } else if (code === "not-found") {
-        items.set(parameter, undefined);
+    for (const result of reply.status === 200 && Array.isArray(results) ? results : []) {
+      const { parameter, status, code, version, item } = decodeBatchResult(result);
+      if (item || code === "not-found") {
+        // The key may be repeated with several known versions.
+        for (const query of missing.filter((query) => query.split("&")[0] === parameter)) {
+          items.set(query, item && query === formatKeyQuery(parameter, version) ? "not-modified" : item);
+        }
+      } else if (status === 304 && version) {
+        items.set(formatKeyQuery(parameter, version), "not-modified");
       } else {
-        reply.error = new ShiftKVError(code ?? "unexpected-response", `status ${result.status} for ${parameter}`);
+        reply.error = new ShiftKVError(code ?? "unexpected-response", `status ${status} for ${parameter}`);
       }
     }
     missing = missing.filter((parameter) => !items.has(parameter));
     call.request = createRequest();
     return missing.length === 0 || undefined;
   });
-}
-
-function decodeBytes(text: string | undefined, base64 = ""): Uint8Array {
-  return text === undefined
-    ? Uint8Array.from(atob(base64), (character) => character.charCodeAt(0))
-    : new TextEncoder().encode(text);
 }

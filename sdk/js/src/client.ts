@@ -11,12 +11,15 @@ import type {
   Counters,
   Item,
   Key,
+  KnownVersions,
   Metadata,
   Resolution,
   SavedWrite,
   Value,
+  WatchOptions,
   WriteOptions,
 } from "./types.js";
+import { Watch } from "./watch/watch.js";
 import { Writer } from "./write.js";
 
 /** Keeps to a few random nodes, and hedges around unresponsive ones. Share one client: it learns which nodes answer. */
@@ -44,8 +47,21 @@ export class Client {
    * Returns what `get` would for each of `keys`, in order, with one request for up to 32 keys. The results are no
    * snapshot. It rejects if any key gets no answer. `timeoutMs` applies to each request.
    */
-  getMany(keys: readonly Key[], options: CallOptions = {}): Promise<(Item | undefined)[]> {
+  getMany(keys: readonly Key[], options?: CallOptions & { knownVersions?: undefined }): Promise<(Item | undefined)[]>;
+  /** With `knownVersions`, it returns what `getIfChanged` would for the keys that have one. */
+  getMany(keys: readonly Key[], options: CallOptions & KnownVersions): Promise<(Item | "not-modified" | undefined)[]>;
+  getMany(keys: readonly Key[], options: CallOptions & KnownVersions = {}) {
     return readKeys(this.transport, keys, options);
+  }
+
+  /**
+   * Follows `keys` until the watch is closed, with one request for up to 32 of them. The first update has the state of
+   * every key whose known version is not current. Throws a `ShiftKVError` for an invalid key or version.
+   */
+  watch(keys: readonly string[], options?: WatchOptions): Watch<string>;
+  watch(keys: readonly Key[], options?: WatchOptions): Watch;
+  watch(keys: readonly Key[], options: WatchOptions = {}): Watch {
+    return new Watch(this.transport, keys, options);
   }
 
   /** Like `get`, but transfers no value if `knownVersion` is current. */
@@ -99,7 +115,7 @@ export class Client {
     return { ...this.transport.counters };
   }
 
-  /** Aborts all calls and attempts. Later calls fail with the code `closed`. */
+  /** Aborts all calls, attempts and watches. Later calls fail with the code `closed`. */
   close(): void {
     this.transport.close();
   }

@@ -2,6 +2,7 @@ import { parseETag, parseJSONObject } from "./encoding.js";
 import { ShiftKVError } from "./errors.js";
 
 export const PROBLEM_TYPE_PREFIX = "urn:shiftkv:problem:";
+export const EVENT_STREAM_TYPE = "text/event-stream";
 /** Limits how long one response can exclude an endpoint. */
 const MAX_RETRY_AFTER_MS = 10_000;
 
@@ -10,6 +11,8 @@ export interface Reply {
   /** 0 if no complete response arrived. */
   status: number;
   body: Uint8Array;
+  /** The unread body of an event stream, if the request accepts one. */
+  stream?: ReadableStream<Uint8Array>;
   clusterId?: string | undefined;
   version?: bigint | undefined;
   valueSize?: number | undefined;
@@ -94,6 +97,13 @@ export async function decodeResponse(
     shard: typeof shard === "number" ? shard : undefined,
     error: new ShiftKVError(code, message),
   };
+}
+
+/** Returns undefined unless `response` is an event stream. */
+export function decodeStreamResponse({ status, headers, body: stream }: Response): Reply | undefined {
+  return status === 200 && stream && headers.get("Content-Type")?.startsWith(EVENT_STREAM_TYPE)
+    ? { status, body: new Uint8Array(), stream, retryAfterMs: 0, isProblem: false }
+    : undefined;
 }
 
 export function decodeNetworkError(cause: unknown): Reply {

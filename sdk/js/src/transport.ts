@@ -6,7 +6,14 @@ import type { PlannedAttempt } from "./hedging/planned-attempt.js";
 import { Selector } from "./hedging/selector.js";
 import { READ_SCHEDULE, TrafficClass, WRITE_SCHEDULE } from "./hedging/traffic-class.js";
 import type { PendingAttempts } from "./pending-attempts.js";
-import { decodeNetworkError, decodeResponse, type ProgressListener, type Reply } from "./reply.js";
+import {
+  decodeNetworkError,
+  decodeResponse,
+  decodeStreamResponse,
+  EVENT_STREAM_TYPE,
+  type ProgressListener,
+  type Reply,
+} from "./reply.js";
 import type { ClientConfig } from "./types.js";
 
 /** What every attempt of a call sends. Only the kind `write` carries the token. */
@@ -80,7 +87,7 @@ export class Transport {
 
   /** Sends `request` at most once. It never rejects. */
   async sendRequest(
-    plan: PlannedAttempt,
+    plan: Pick<PlannedAttempt, "node" | "kind" | "requestId">,
     request: Request,
     controller: AbortController,
     onProgress: ProgressListener,
@@ -132,7 +139,8 @@ export class Transport {
         referrerPolicy: "no-referrer",
         signal: controller.signal,
       });
-      const reply = await decodeResponse(response, request.method, controller.signal, onProgress);
+      const streamReply = request.headers.Accept === EVENT_STREAM_TYPE ? decodeStreamResponse(response) : undefined;
+      const reply = streamReply ?? (await decodeResponse(response, request.method, controller.signal, onProgress));
       return checkRequestId(reply, response.headers, requestId);
     } catch (cause) {
       return decodeNetworkError(cause);

@@ -48,6 +48,40 @@ export interface CallOptions {
   signal?: AbortSignal | undefined;
 }
 
+export interface KnownVersions {
+  /** The version that the caller has of the key at the same index, if any. Its value is not sent while that is current. */
+  knownVersions?: readonly (bigint | undefined)[] | undefined;
+}
+
+export interface WatchOptions extends KnownVersions {
+  /** Closes the watch. */
+  signal?: AbortSignal | undefined;
+}
+
+/**
+ * With `current`, the delivered changes include every change that was acknowledged over 3 s ago, or a later one. With
+ * `disconnected`, changes may be missing, and the watch reconnects by itself.
+ */
+export type WatchStatus = "current" | "disconnected";
+
+/** The newest state of a key. */
+export interface Change<WatchedKey extends Key = Key> {
+  /** The key as the caller passed it. */
+  key: WatchedKey;
+  /** Undefined if the key is absent. */
+  item: Item | undefined;
+}
+
+/** The difference from the previous update of a watch. */
+export interface Update<WatchedKey extends Key = Key> {
+  /** Has at most one entry for each key. */
+  changes: Change<WatchedKey>[];
+  /** Includes `changes`. */
+  status: WatchStatus;
+  /** Explains `disconnected`. */
+  cause?: Error | undefined;
+}
+
 export interface WriteOptions extends CallOptions {
   /** Writes only if the key exists and has this version. */
   ifVersion?: bigint | undefined;

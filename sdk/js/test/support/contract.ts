@@ -69,6 +69,17 @@ export const contractChecks: Record<string, (client: Client) => Promise<void>> =
     }
   },
 
+  async "getMany omits the values whose versions are known"(client) {
+    const [{ version }, other] = [await client.put("known/a", "1"), await client.put("known/b", "2")];
+    const keys = ["known/a", "known/b", "known/absent", "known/a"];
+    assertEqual(await client.getMany(keys, { knownVersions: [version, version, version, undefined] }), [
+      "not-modified",
+      { value: encodeText("2"), version: other.version },
+      undefined,
+      { value: encodeText("1"), version },
+    ]);
+  },
+
   async "values of 0 bytes to 1 MiB are read back and deleted"(client) {
     for (const size of [0, 1000, MAX_VALUE_SIZE]) {
       const value = Uint8Array.from({ length: size }, (_, index) => index % 251);

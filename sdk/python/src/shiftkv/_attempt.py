@@ -20,6 +20,7 @@ PROBLEM_TYPE_PREFIX = "urn:shiftkv:problem:"
 # Frees a silent node for another attempt, which a small cluster needs after lost replies.
 SOCKET_TIMEOUT_SECONDS = 5.0
 MAX_RETRY_AFTER_SECONDS = 10
+NETWORK_ERRORS = (OSError, ValueError, http.client.HTTPException)
 
 
 @dataclass(frozen=True)
@@ -69,8 +70,8 @@ class Attempt:
                 connection.connect()
                 self._enable_cancellation(connection.sock)
                 return self._exchange_messages(connection, request)
-        except (OSError, ValueError, http.client.HTTPException) as error:
-            return Reply(error=ShiftKVError("network-error", f"{self._endpoint.host}:{self._endpoint.port}: {error!r}"))
+        except NETWORK_ERRORS as error:
+            return Reply(error=self._describe_network_error(error))
         finally:
             self.cancel()
 
@@ -82,6 +83,9 @@ class Attempt:
                 with self._cancellation_socket, contextlib.suppress(OSError):
                     self._cancellation_socket.shutdown(socket.SHUT_RDWR)
                 self._cancellation_socket = None
+
+    def _describe_network_error(self, error: Exception) -> ShiftKVError:
+        return ShiftKVError("network-error", f"{self._endpoint.host}:{self._endpoint.port}: {error!r}")
 
     def _create_connection(self) -> http.client.HTTPConnection:
         host, port = self._endpoint.host, self._endpoint.port
@@ -98,13 +102,16 @@ class Attempt:
                 connected_socket.fileno(), connected_socket.family, socket.SOCK_STREAM
             )
 
-    def _exchange_messages(self, connection: http.client.HTTPConnection, request: Request) -> Reply:
+    def _send_request(self, connection: http.client.HTTPConnection, request: Request) -> None:
         headers = {**request.headers, "Shiftkv-Cluster-Id": self._cluster_id, "Shiftkv-Request-Id": self._request_id}
         if request.body is not None:
             headers["Shiftkv-Size"] = str(len(request.body))
         # A node may refuse a request and close the connection before it has read the body.
         with contextlib.suppress(BrokenPipeError, ConnectionResetError):
             connection.request(request.method, self._endpoint.base_path + request.target, request.body, headers)
+
+    def _exchange_messages(self, connection: http.client.HTTPConnection, request: Request) -> Reply:
+        self._send_request(connection, request)
         with connection.getresponse() as response:
             self.is_receiving_large_body = parse_integer(response.headers.get("Shiftkv-Size", "")) > LARGE_BODY_SIZE
             return self._decode_response(response.status, response.headers, response.read(MAX_VALUE_SIZE + 1))
@@ -115,17 +122,17 @@ class Attempt:
         is_other_cluster = headers.get("Shiftkv-Cluster-Id", self._cluster_id) != self._cluster_id
         is_cluster_overloaded = headers.get("Shiftkv-Overload") == "cluster" and not is_other_cluster
         try:
-            self._check_binding(status, headers, body)
+            self._check_binding(status, headers, {"Shiftkv-Size": str(len(body))})
             error = decode_problem(status, headers.get("Shiftkv-Problem", ""), body) if status != 200 else None
         except ShiftKVError as unexpected_response:
             return Reply(0, b"", "", unexpected_response, retry_after_seconds, is_cluster_overloaded)
         return Reply(status, body, headers.get("ETag", ""), error, retry_after_seconds, is_cluster_overloaded)
 
-    def _check_binding(self, status: int, headers: http.client.HTTPMessage, body: bytes) -> None:
+    def _check_binding(self, status: int, headers: http.client.HTTPMessage, further_headers: Mapping[str, str]) -> None:
         expected_headers = {
             "Shiftkv-Cluster-Id": self._cluster_id,
             "Shiftkv-Request-Id": self._request_id,
-            "Shiftkv-Size": str(len(body)),
+            **further_headers,
         }
         for name, expected in expected_headers.items():
             if headers.get(name) != expected:

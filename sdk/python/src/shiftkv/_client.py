@@ -5,24 +5,18 @@ import json
 import math
 import re
 import ssl
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 from urllib.parse import urlencode
 
 from ._attempt import MAX_VALUE_SIZE, Attempt, Reply, Request, parse_integer, parse_json_object
 from ._cluster import parse_endpoints, select_cluster_id
+from ._encoding import Item, KeyType, check_version, encode_bytes, encode_key
 from ._errors import ConflictError, ShiftKVError, WriteError, WriteFailedError, WriteUnknownError
 from ._failover import Call, Result
+from ._watch import Watch
+from ._watch_stream import Stream
 from ._write_id import create_write_id, parse_write_id
-
-MAX_KEY_SIZE = 1024
-
-
-@dataclass(frozen=True)
-class Item:
-    value: bytes
-    version: int
 
 
 class Client:
@@ -72,6 +66,17 @@ class Client:
             if error.code == "not-found":
                 return None
             raise
+
+    def watch(self, keys: Iterable[KeyType], *, known_versions: Mapping[KeyType, int] | None = None) -> Watch[KeyType]:
+        """Follow `keys` until the watch is closed, with one connection for up to 32 of them.
+
+        The first update has the state of every key, except those whose entry in `known_versions` is still current.
+        """
+        watch: Watch[KeyType] = Watch(
+            self._endpoints, lambda endpoint: Stream(endpoint, self._cluster_id, self._tls_context)
+        )
+        watch.set_keys(keys, known_versions=known_versions)
+        return watch
 
     def put(
         self,
@@ -160,23 +165,9 @@ def format_condition(if_version: int | None, if_absent: bool) -> dict[str, str]:
         return {"If-None-Match": "*"} if if_absent else {}
     if if_absent:
         raise ValueError("if_version and if_absent exclude each other")
-    if type(if_version) is not int or not 0 < if_version < 1 << 64:
-        raise ValueError(f"if_version is {if_version!r}, expected the integer version of an item")
+    check_version("if_version", if_version)
     return {"If-Match": f'"{if_version}"'}
 
 
 def format_key_target(key: str | bytes) -> str:
     return "/v1/kv?" + urlencode({"key": encode_key(key)})
-
-
-def encode_key(key: str | bytes) -> bytes:
-    return encode_bytes("key", key, 1, MAX_KEY_SIZE)
-
-
-def encode_bytes(parameter_name: str, data: str | bytes, min_size: int, max_size: int) -> bytes:
-    if not isinstance(data, str | bytes):
-        raise TypeError(f"{parameter_name} has type {type(data).__name__}, expected str or bytes")
-    encoded = data.encode() if isinstance(data, str) else data
-    if not min_size <= len(encoded) <= max_size:
-        raise ValueError(f"{parameter_name} has {len(encoded)} bytes, expected {min_size} to {max_size}")
-    return encoded
