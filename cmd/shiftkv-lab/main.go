@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/manage"
 	"github.com/jorvik-press/shiftkv/internal/cli/setup"
 	"github.com/jorvik-press/shiftkv/internal/contract/release"
+	"github.com/jorvik-press/shiftkv/internal/lab/following"
 	"github.com/jorvik-press/shiftkv/internal/lab/labnode"
 )
 
@@ -35,7 +36,7 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newRunCommand(), newCheckCommand(), newSplitCommand(), newSummarizeCommand(),
-		newCheckPartitionCommand(), newMeasureCommand(), newCompareCommand(), newBenchCommand(), newNodeCommand(), newProductCommand())
+		newCheckPartitionCommand(), newMeasureCommand(), newCompareCommand(), newBenchCommand(), newNodeCommand(), newFollowersCommand(), newProductCommand())
 	err := root.Execute()
 	if code, hasCode := errors.AsType[exitCodeError](err); hasCode {
 		os.Exit(int(code))
@@ -53,6 +54,15 @@ func newProductCommand() *cobra.Command {
 	command.AddCommand(data.NewCommands()...)
 	manage.AddCommands(command)
 	return command
+}
+
+func newFollowersCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "followers", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return following.Run(command.InOrStdin(), command.OutOrStdout())
+		},
+	}
 }
 
 func newNodeCommand() *cobra.Command {

@@ -150,6 +150,7 @@ func buildOptions(ctx context.Context, scenarioPath string, flags runFlags) (opt
 	// This path stays valid, and names the same program, if the file is rebuilt during the run.
 	options.NodeCommand = []string{"/proc/self/exe", "node"}
 	options.ProductCommand = []string{"/proc/self/exe", "shiftkv"}
+	options.FollowerCommand = []string{"/proc/self/exe", "followers"}
 	if options.Scenario.Upgrade != nil {
 		if options.NextProgram, err = exec.LookPath(flags.nextProgram); err != nil {
 			return options, fmt.Errorf(`--next-program must be the result of "go build -tags nextformat ./cmd/shiftkv-lab": %w`, err)

@@ -78,10 +78,10 @@ func (s *Sender) FloodNode(ctx context.Context, node topology.Node, flood scenar
 	// The node's ID spreads the remainder of the division over the machines.
 	for index := (s.config.Index + int(node.ID)) % s.config.Count; index < flood.ConnectionCount; index += s.config.Count {
 		stream := &stream{
-			sender: s, address: node.Public.String(), requests: flood.Requests,
+			sender: s, address: node.Public.String(), requests: flood.Requests, meanInterval: meanInterval,
 			random: rand.New(rand.NewPCG(^s.config.Scenario.Seed, uint64(node.ID)<<32|uint64(index))),
 		}
-		streams.Go(func() { stream.sendRequests(ctx, meanInterval) })
+		streams.Go(func() { stream.sendRequests(ctx) })
 	}
 	streams.Wait()
 }

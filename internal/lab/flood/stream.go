@@ -31,17 +31,22 @@ type stream struct {
 	requests scenario.FloodRequests
 	random   *rand.Rand
 	request  []byte
+	// meanInterval separates Poisson arrivals. If it is zero, the stream never pauses.
+	meanInterval time.Duration
 	// scheduled is the time of the next request.
 	scheduled time.Time
 }
 
-// sendRequests sends at Poisson arrival times, or without pause if meanInterval is zero, until ctx ends.
-func (s *stream) sendRequests(ctx context.Context, meanInterval time.Duration) {
+// sendRequests sends until ctx ends.
+func (s *stream) sendRequests(ctx context.Context) {
 	dialer, sendRequest := s.sender.httpDialer, s.sendRead
-	if s.requests == scenario.RequestsHandshakes {
+	switch s.requests {
+	case scenario.RequestsHandshakes:
 		dialer, sendRequest = s.sender.tcpDialer, s.sendClientHello
+	case scenario.RequestsWatches:
+		sendRequest = s.sendWatch
 	}
-	for s.scheduled = time.Now(); s.waitForArrival(ctx, meanInterval); {
+	for s.scheduled = time.Now(); s.waitForArrival(ctx); {
 		connection, err := dialer.DialNode(ctx, s.address, time.Now().Add(requestTimeout))
 		if err != nil {
 			s.sender.FailedCount.Add(1)
@@ -51,16 +56,16 @@ func (s *stream) sendRequests(ctx context.Context, meanInterval time.Duration) {
 		closeConnection := func() { _ = connection.Close() } // The attacker has no data to lose.
 		cancelClose := context.AfterFunc(ctx, closeConnection)
 		for isOpen := true; isOpen; {
-			isOpen = connection.SetDeadline(time.Now().Add(requestTimeout)) == nil && sendRequest(connection) && s.waitForArrival(ctx, meanInterval)
+			isOpen = connection.SetDeadline(time.Now().Add(requestTimeout)) == nil && sendRequest(connection) && s.waitForArrival(ctx)
 		}
 		cancelClose()
 		closeConnection()
 	}
 }
 
-func (s *stream) waitForArrival(ctx context.Context, meanInterval time.Duration) bool {
+func (s *stream) waitForArrival(ctx context.Context) bool {
 	skipped := max(0, time.Since(s.scheduled)-requestTimeout)
-	s.scheduled = s.scheduled.Add(skipped + time.Duration(s.random.ExpFloat64()*float64(meanInterval)))
+	s.scheduled = s.scheduled.Add(skipped + time.Duration(s.random.ExpFloat64()*float64(s.meanInterval)))
 	return timing.SleepUntil(ctx, s.scheduled)
 }
 

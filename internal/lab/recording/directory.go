@@ -68,6 +68,7 @@ func (d Directory) Reset() error {
 	for _, name := range report.FileNames {
 		paths = append(paths, d.join(name))
 	}
+	paths = append(paths, d.listFollowerPaths()...)
 	for _, extension := range []string{"log", "jsonl", "pprof"} {
 		paths = append(paths, d.listNodeFiles(extension)...)
 	}

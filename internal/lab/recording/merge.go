@@ -67,7 +67,9 @@ func MergeDirectories(directories []Directory) (report.Input, error) {
 			input.KeyShards = getKeyShards(input)
 		}
 	}
-	return input, nil
+	// A run with followers has one machine.
+	err = directories[0].checkFollowers(&input)
+	return input, err
 }
 
 // getKeyShards returns the shard of every key index up to the greatest one in the history.

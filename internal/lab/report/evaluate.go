@@ -22,7 +22,7 @@ func Evaluate(input Input) Report {
 	report := Report{
 		Scenario: input.Scenario, Seed: input.Seed, NodeCount: input.NodeCount, Parameters: input.Parameters,
 		IsControl: input.IsControl, Measurements: slices.Clone(input.Measurements), Status: StatusPassed,
-		Validity: decideValidity(&input), Series: input.Series,
+		Validity: decideValidity(&input), Followers: input.Followers, Series: input.Series,
 	}
 	if input.Checked == nil {
 		input.Checked, input.OperationCount = new(CheckPartition(input)), len(input.Operations)
@@ -40,7 +40,7 @@ func Evaluate(input Input) Report {
 	report.Datagrams = e.summarizeDatagrams()
 	report.Zones, report.ZoneEvents = e.summarizeZones(), e.listZoneEvents()
 	report.Timeline = e.buildTimeline()
-	report.Gates = slices.Concat(e.evaluateSafetyGates(), report.Validity.applyToGates(e.evaluateAttackGates(), report.Traffic.AllReads))
+	report.Gates = slices.Concat(e.evaluateSafetyGates(), report.Validity.applyToGates(e.evaluateAttackGates(), report.Traffic.AllReads), e.evaluateWatchGates())
 	for _, gate := range report.Gates {
 		if gate.Status == StatusNotExercised {
 			report.NotExercised = append(report.NotExercised, gate.ID)

@@ -4,6 +4,7 @@ package report
 import (
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/lab/followcheck"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -85,6 +86,10 @@ type Input struct {
 	Samples   []Sample        `json:"samples,omitempty"`
 	Datagrams DatagramCounts  `json:"-"`
 	Series    []MachineSeries `json:"-"`
+
+	// Followers should cover FollowerCount followers.
+	FollowerCount int                `json:"follower_count,omitempty"`
+	Followers     followcheck.Result `json:"-"`
 
 	// Measurements and ExtraGates are additions of the scenario. An extra gate decides the verdict too.
 	Measurements []Measurement `json:"measurements,omitempty"`

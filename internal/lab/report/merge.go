@@ -42,7 +42,7 @@ func describeRun(input Input) string {
 func (i *Input) mergeSettings(other Input) {
 	maps.Copy(i.Parameters, other.Parameters)
 	i.Gates = mergeDistinct(i.Gates, other.Gates)
-	i.IgnoresUntargetedReads = other.IgnoresUntargetedReads
+	i.IgnoresUntargetedReads, i.FollowerCount = other.IgnoresUntargetedReads, other.FollowerCount
 	i.MinSuccessShare = max(i.MinSuccessShare, other.MinSuccessShare)
 	i.MinTimelyReadShare = max(i.MinTimelyReadShare, other.MinTimelyReadShare)
 	i.MinTimelyColdReadShare = max(i.MinTimelyColdReadShare, other.MinTimelyColdReadShare)

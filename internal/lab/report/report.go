@@ -1,6 +1,9 @@
 package report
 
-import "github.com/jorvik-press/shiftkv/internal/lab/history"
+import (
+	"github.com/jorvik-press/shiftkv/internal/lab/followcheck"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+)
 
 // Status is the verdict on one gate or on a whole run.
 type Status string
@@ -50,6 +53,8 @@ type Report struct {
 	Load      Load           `json:"load"`
 	SlowReads []SlowReads    `json:"slow_reads"`
 	Datagrams []DatagramKind `json:"datagrams"`
+
+	Followers followcheck.Result `json:"followers,omitzero"`
 
 	Zones      []ZoneSummary `json:"zones,omitempty"`
 	ZoneEvents []ZoneEvent   `json:"zone_events,omitempty"`

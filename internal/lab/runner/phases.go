@@ -140,7 +140,9 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 		load.Go(func() { r.generator.RunLoad(ctx) })
 		load.Go(func() { r.generator.RunShardFlood(ctx, snapshot.GetShardCount()) })
 	}
-	warmUpEnd := time.Now().Add(s.Workload.RampUp + warmUpDuration)
+	followers := r.startFollowers()
+	defer r.stopFollowers(followers)
+	warmUpEnd := time.Now().Add(s.GetRampUp() + warmUpDuration)
 	r.logger.Printf("load started; waiting for the first groups after the cutoff")
 	err := r.runPhase(ctx, "rotation", s.Schedule.Rotation, func(ctx context.Context) error {
 		if r.restartCount == 0 {
@@ -167,6 +169,7 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 		load.Go(func() { r.runHealthChecks(ctx, baselineStart, attackStart) })
 	}
 	r.phaseEnd = recoveryEnd
+	followers.setAttackStart(attackStart)
 	if r.generator != nil {
 		r.generator.SetAttackStart(attackStart)
 		load.Go(func() { r.runSweep(ctx, attackStart) })

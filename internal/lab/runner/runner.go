@@ -48,7 +48,9 @@ type Options struct {
 	NextProgram string
 	// ProductCommand runs "shiftkv", given further arguments.
 	ProductCommand []string
-	Progress       io.Writer
+	// FollowerCommand runs following.Run.
+	FollowerCommand []string
+	Progress        io.Writer
 	// Exchange is nil on one machine. Otherwise the run stops once its figures make it invalid, unless AllowsInvalidRun is set.
 	Exchange         *exchange.Exchange
 	AllowsInvalidRun bool
@@ -102,6 +104,9 @@ func Run(parent context.Context, options Options) (err error) {
 	}
 	if options.Scenario.Network.Links != nil && options.Topology.IsMultiMachine() {
 		return errors.New("a scenario with network.links needs a single machine, because each node needs its own address")
+	}
+	if options.Scenario.Followers != nil && options.Topology.IsMultiMachine() {
+		return errors.New("a scenario with followers needs a single machine, because their check needs the whole history on one clock")
 	}
 	if options.Scenario.Upgrade != nil && options.Topology.IsMultiMachine() {
 		return errors.New("a scenario with upgrade needs a single machine, because one process restarts all nodes")

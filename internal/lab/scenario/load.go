@@ -91,6 +91,7 @@ func getDefaults() Scenario {
 
 func (s *Scenario) applyDependentDefaults() {
 	s.Schedule.Rotation = cmp.Or(s.Schedule.Rotation, 2*s.Cluster.Epoch+10*time.Second)
+	s.Followers.applyDefaults()
 	for index := range s.Zones {
 		s.Zones[index].Weight = cmp.Or(s.Zones[index].Weight, 1)
 	}

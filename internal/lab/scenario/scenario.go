@@ -18,16 +18,17 @@ type Scenario struct {
 	NodeCount int    `yaml:"nodes"`
 	Seed      uint64 `yaml:"seed"`
 	// Duration is the length of the attack phase.
-	Duration time.Duration `yaml:"duration"`
-	Cluster  Cluster       `yaml:"cluster"`
-	Network  Network       `yaml:"network"`
-	Zones    []Zone        `yaml:"zones"`
-	Schedule Schedule      `yaml:"schedule"`
-	Keys     Keys          `yaml:"keys"`
-	Workload Workload      `yaml:"workload"`
-	Attacks  []Attack      `yaml:"attacks"`
-	Faults   []Fault       `yaml:"faults"`
-	Gates    Gates         `yaml:"gates"`
+	Duration  time.Duration `yaml:"duration"`
+	Cluster   Cluster       `yaml:"cluster"`
+	Network   Network       `yaml:"network"`
+	Zones     []Zone        `yaml:"zones"`
+	Schedule  Schedule      `yaml:"schedule"`
+	Keys      Keys          `yaml:"keys"`
+	Workload  Workload      `yaml:"workload"`
+	Followers *Followers    `yaml:"followers"`
+	Attacks   []Attack      `yaml:"attacks"`
+	Faults    []Fault       `yaml:"faults"`
+	Gates     Gates         `yaml:"gates"`
 	// HasStolenSecrets impersonates every node from outside the roster during the attack phase.
 	HasStolenSecrets bool     `yaml:"stolen_secrets"`
 	Probing          *Probing `yaml:"probing"`
@@ -40,7 +41,7 @@ type Scenario struct {
 // targeted reads fail, because the run of s shows that the layout is the cause.
 func (s Scenario) BuildControl() Scenario {
 	s.Name, s.HasControl, s.Faults, s.Gates = s.Name+" (frozen layout)", false, nil, Gates{IgnoresUntargetedReads: true}
-	s.Cluster.IsLayoutFrozen, s.Schedule.WaitForExposure = true, false
+	s.Cluster.IsLayoutFrozen, s.Schedule.WaitForExposure, s.Followers = true, false, nil
 	return s
 }
 
@@ -267,6 +268,7 @@ const (
 	RequestsOneShard   FloodRequests = "one_shard"
 	RequestsLarge      FloodRequests = "large"
 	RequestsHandshakes FloodRequests = "handshakes"
+	RequestsWatches    FloodRequests = "watches"
 )
 
 // Flood describes what the attacker sends to each flooded node. It is zero unless the attack's mode is a flood.

@@ -28,7 +28,7 @@ const (
 	maxPausedShare = 0.9
 )
 
-var promisePattern = regexp.MustCompile(`^(S[1-5]|A[1-9]|A10)$`)
+var promisePattern = regexp.MustCompile(`^(S[1-5]|A[1-9]|A10|W[1-3])$`)
 
 // validator collects the mistakes in the YAML mapping at path, such as "attacks.0.".
 type validator struct {
@@ -49,6 +49,7 @@ func validate(s *Scenario, root *yaml.Node) error {
 	}
 	v.validateZones(s)
 	v.validateUpgrade(s)
+	v.validateFollowers(s)
 	v.enter("schedule").validateSchedule(s.Schedule)
 	v.enter("keys").validateKeys(s.Keys)
 	v.enter("workload").validateWorkload(s.Workload)
@@ -68,7 +69,7 @@ func validate(s *Scenario, root *yaml.Node) error {
 	v.require(!s.HasStolenSecrets || s.NodeCount >= 3, "stolen_secrets", true,
 		"false with fewer than 3 nodes, because the positive control kills one")
 	for index, promise := range s.Gates.Promises {
-		v.require(promisePattern.MatchString(promise), "gates.promises."+strconv.Itoa(index), promise, "S1 to S5 or A1 to A10")
+		v.require(promisePattern.MatchString(promise), "gates.promises."+strconv.Itoa(index), promise, "S1 to S5, A1 to A10 or W1 to W3")
 	}
 	v.requireShare("gates.min_success_share", s.Gates.MinSuccessShare)
 	v.requireShare("gates.min_timely_read_share", s.Gates.MinTimelyReadShare)
@@ -179,7 +180,7 @@ func (v validator) validateFlood(attack Attack, s *Scenario) {
 		return
 	}
 	requireOneOf(v, "flood_requests", flood.Requests,
-		RequestsPopular, RequestsDistinct, RequestsAbsent, RequestsOneShard, RequestsLarge, RequestsHandshakes)
+		RequestsPopular, RequestsDistinct, RequestsAbsent, RequestsOneShard, RequestsLarge, RequestsHandshakes, RequestsWatches)
 	v.require(flood.Requests != RequestsLarge || s.Keys.LargeCount > 0, "flood_requests", flood.Requests, "another value without keys.large_count")
 	v.require(flood.Requests != RequestsHandshakes || s.Cluster.UsesTLS, "flood_requests", flood.Requests, "another value without cluster.tls")
 	v.requireRate("flood_reads_per_node", flood.ReadsPerNode)

@@ -21,6 +21,7 @@ const (
 	streamShardFlood
 	streamHottestKey
 	streamBatch
+	streamFollowedKey
 )
 
 // idleInterval is how often a stream whose rate is zero evaluates its rate again.
@@ -89,6 +90,9 @@ func (g *Generator) RunLoad(ctx context.Context) {
 	}
 	if g.workload.HotKey != nil {
 		streams.Go(func() { g.runHotKeyWriters(ctx) })
+	}
+	if followers := g.config.Scenario.Followers; followers != nil && followers.HotShare > 0 {
+		streams.Go(func() { g.runFollowedKeyWrites(ctx, followers.HotWritePeriod) })
 	}
 	streams.Wait()
 }
