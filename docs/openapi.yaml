@@ -218,6 +218,24 @@ paths:
         "431": {$ref: "#/components/responses/HeaderTooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/watch:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+    get:
+      operationId: watchKeys
+      summary: Follow several keys with Server-Sent Events
+      parameters:
+        - {name: key, in: query, required: true, schema: {type: array, minItems: 1, maxItems: 32, items: {type: string}}, description: "The keys."}
+        - {name: if_none_match, in: query, schema: {type: string, pattern: "^[0-9]+$"}, description: "The known version of the key before it, or 0 if that is known to be absent."}
+        - {name: resume, in: query, schema: {type: string, maxLength: 640}, description: "The resume of the last current event of an earlier stream. It must be the last parameter."}
+      responses:
+        "200": {$ref: "#/components/responses/Watch"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
   /v1/resolve:
     parameters:
       - {$ref: "#/components/parameters/ClusterID"}
@@ -691,6 +709,16 @@ components:
         Shiftkv-Request-Id: {$ref: "#/components/headers/RequestID"}
         Shiftkv-Size: {$ref: "#/components/headers/Size"}
       content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
+    Watch:
+      description: >-
+        Events with one line of JSON each. A change has a BatchResult with the status 200 or 404, a current has
+        as_of_ms and resume, and an end may have a problem and a shard.
+      headers:
+        Cache-Control: {$ref: "#/components/headers/CacheControl"}
+        Shiftkv-Cluster-Id: {$ref: "#/components/headers/ClusterID"}
+        Shiftkv-Request-Id: {$ref: "#/components/headers/RequestID"}
+        X-Accel-Buffering: {schema: {type: string, enum: ["no"]}, description: "Keeps nginx from buffering the events."}
+      content: {text/event-stream: {schema: {type: string}}}
     Resolution:
       description: The final outcome.
       headers: *bodyHeaders

@@ -29,6 +29,8 @@ type Config struct {
 	Tuning      core.Tuning
 	CacheSize   int64
 	MemoryLimit int64
+	// MaxFollowers is that of core.Config.
+	MaxFollowers int
 	// ZoneCount, unless zero, distributes the nodes evenly over that many zones.
 	ZoneCount int
 	// ZoneIndexes, unless nil, replaces the even distribution: node i is in zone ZoneIndexes[i mod its length].
@@ -64,6 +66,8 @@ type Cluster struct {
 	log        operationLog
 	// copySequences is nil if the disks start with copies, which no command has listed.
 	copySequences *copySequenceChecker
+	// followers is nil before StartFollowers.
+	followers *FollowerSet
 	// oracle is nil except past the bound.
 	oracle *lossOracle
 	// pastCounters sums the counters of the processes that have ended.
@@ -261,6 +265,7 @@ func (c *Cluster) Start(id wire.NodeID) error {
 			Observer:    observer,
 			Origin:      c.origin,
 
+			MaxFollowers:  c.Config.MaxFollowers,
 			ProgramFormat: c.getProgram(id),
 		})
 		if err != nil {

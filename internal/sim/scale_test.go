@@ -52,7 +52,7 @@ func (fillerContent) GetValueSize(int) int  { return 100 }
 func (c fillerContent) GetValue(int) []byte { return make([]byte, c.GetValueSize(0)) }
 
 // buildScaleRecords gives the full size to the shard of the hottest key, and to those after it.
-func buildScaleRecords(t *testing.T, genesis *wire.Genesis) map[wire.NodeID][]env.Mutation {
+func buildScaleRecords(t *testing.T, genesis *wire.Genesis, fullShardCount int) map[wire.NodeID][]env.Mutation {
 	records := map[wire.NodeID][]env.Mutation{}
 	for _, node := range genesis.Nodes {
 		records[node.ID] = nil
@@ -60,9 +60,9 @@ func buildScaleRecords(t *testing.T, genesis *wire.Genesis) map[wire.NodeID][]en
 	layout, shardCount := core.NewInitialLayout(genesis, genesis.CreatedAt, slices.Collect(maps.Keys(records))), genesis.ShardCount
 	for offset := range shardCount {
 		keyCount, resultCount := 1000, 0
-		if offset == 0 && *scaleFullShardCount > 0 {
+		if offset == 0 && fullShardCount > 0 {
 			keyCount, resultCount = keysPerShard, hottestResultCount
-		} else if offset < *scaleFullShardCount {
+		} else if offset < fullShardCount {
 			keyCount, resultCount = keysPerShard, resultsPerShard
 		}
 		content := fillerContent{keyCount, keysPerShard * shardCount / keyCount, offset}
@@ -232,8 +232,10 @@ func TestScale(t *testing.T) {
 	}
 	f := newFixture(t, sim.Config{
 		Seed: 1, NodeCount: *scaleNodeCount, ShardCount: placement.GetShardCount(*scaleNodeCount), CacheSize: 4 << 20,
-		Settings:          wire.Settings{EpochDuration: *scaleEpochDuration, RelocationPeriod: 24 * time.Hour},
-		GetInitialRecords: func(genesis *wire.Genesis) map[wire.NodeID][]env.Mutation { return buildScaleRecords(t, genesis) },
+		Settings: wire.Settings{EpochDuration: *scaleEpochDuration, RelocationPeriod: 24 * time.Hour},
+		GetInitialRecords: func(genesis *wire.Genesis) map[wire.NodeID][]env.Mutation {
+			return buildScaleRecords(t, genesis, *scaleFullShardCount)
+		},
 	})
 	f.MaxEventCount, f.Network.Conditions.LossRate = math.MaxInt, *scaleLossRate
 	nodes := f.ListNodes()

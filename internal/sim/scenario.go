@@ -19,6 +19,7 @@ const (
 	upgradeStream
 	zoneStream
 	feedStream
+	followerRandomStream
 )
 
 // From firstLargeBudgetSeed on, recent holds many records through rotations, snapshots and relocations. Such a

@@ -77,7 +77,8 @@ func RunSeed(seed uint64, options Options) (Report, error) {
 		faults:   startFaultInjector(cluster, drawn.Faults),
 	}
 	run.faults.upgrader = startUpgrader(run.faults, drawn.FaultDuration)
-	phases := []func(){run.runFaultPhase, run.requireProgress, run.requireAdoption, run.readAllKeys, run.waitForCalls}
+	run.startSeedFollowers()
+	phases := []func(){run.runFaultPhase, run.requireProgress, run.requireAdoption, run.readAllKeys, run.requireCurrentFollowers, run.waitForCalls}
 	if seed >= firstOperatorSeed {
 		phases[0] = run.runOperatorPhase
 	} else if seed >= firstPastBoundSeed {

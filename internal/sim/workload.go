@@ -110,12 +110,14 @@ func (w *workload) drawNode() wire.NodeID { return w.cluster.drawRunningNode(w.r
 
 func (w *workload) drawValueSize() int { return drawElement(w.random, w.config.ValueSizes...) }
 
-func (w *workload) drawKey() history.KeyIndex {
-	if simenv.DrawBool(w.random, w.config.HotRate) {
+func (w *workload) drawKey() history.KeyIndex { return w.drawKeyFrom(w.random) }
+
+func (w *workload) drawKeyFrom(random *rand.Rand) history.KeyIndex {
+	if simenv.DrawBool(random, w.config.HotRate) {
 		// Hot keys are spread over the key range, so that they are in different pages.
-		return history.KeyIndex(w.random.IntN(w.config.HotKeyCount) * 7)
+		return history.KeyIndex(random.IntN(w.config.HotKeyCount) * 7)
 	}
-	return history.KeyIndex(w.random.IntN(w.config.KeyCount))
+	return history.KeyIndex(random.IntN(w.config.KeyCount))
 }
 
 func isImportKey(key history.KeyIndex) bool { return key%importKeyStride == importKeyStride-1 }

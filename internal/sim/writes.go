@@ -188,6 +188,7 @@ func (c *Cluster) recordWriteResult(write *Write, result api.WriteResult, err er
 			c.recordAcknowledgement(write)
 		}
 		operation.Outcome, operation.Version = history.OutcomeSaved, result.Version
+		c.followers.recordSavedWrite(operation)
 		if operation.Kind == history.KindPut {
 			c.log.valueIDs[keyVersion{operation.Key, result.Version}] = operation.Value
 		}

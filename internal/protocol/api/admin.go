@@ -157,6 +157,7 @@ type NodeStatus struct {
 	Directory  []GroupSummary
 	GroupCount int
 	Counters   Counters
+	Watches    WatchStatus
 	// Time is the node's estimate of the cluster time, and ClockError how far its wall clock is ahead of that.
 	Time       wire.Timestamp
 	ClockError time.Duration

@@ -15,6 +15,9 @@ import (
 type Operations interface {
 	// Read returns the current value of a key, or proves that it is absent, or fails with ErrUnavailable.
 	Read(request ReadRequest, done func(ReadResult, error))
+	// Watch passes the changes of some keys to request.Follower, until it ends the watch or stop is called. stop may be
+	// called at any time on the event loop. Watch fails with ErrOverloaded at a limit.
+	Watch(request WatchRequest) (stop func(), err error)
 	// CountFreeReadSlots returns how many more reads the caller should start, which is math.MaxInt unless peers have
 	// lately been congested. It changes when a read starts or ends. Read does not enforce it.
 	CountFreeReadSlots() int

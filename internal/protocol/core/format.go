@@ -22,6 +22,14 @@ func (n *Node) Read(request api.ReadRequest, done func(api.ReadResult, error)) {
 	}
 }
 
+// Watch implements api.Operations.
+func (n *Node) Watch(request api.WatchRequest) (stop func(), err error) {
+	if err := n.checkOwnFormat(); err != nil {
+		return nil, err
+	}
+	return n.watches.Watch(request)
+}
+
 // Authorize implements api.Operations. It precedes every request other than a read.
 func (n *Node) Authorize(hash wire.Digest, roles wire.Roles, done func(wire.Token, error)) {
 	if err := n.checkOwnFormat(); err != nil {

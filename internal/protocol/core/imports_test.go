@@ -32,20 +32,20 @@ var layers = [][]string{
 	{"statetransfer"},
 	{"pstore", "tstore", "lease"},
 	{"readserver", "httpapi/nodeaccess"},
-	{"coordinator", "maintenance", "refill", "feed"},
+	{"coordinator", "maintenance", "watch", "refill", "feed"},
 	{"restore", "nodesteps"},
 	{"core"},
 }
 
 // protocolPackages must be deterministic, so that one seed replays a cluster.
-var protocolPackages = []string{"wire", "env", "hedging", "index", "page", "catalogtable", "legacy", "placement", "clustertime", "rpc", "directory", "groupclient", "statetransfer", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "refill", "feed", "restore", "nodesteps", "core"}
+var protocolPackages = []string{"wire", "env", "hedging", "index", "page", "catalogtable", "legacy", "placement", "clustertime", "rpc", "directory", "groupclient", "statetransfer", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "refill", "feed", "watch", "restore", "nodesteps", "core"}
 
 // allowedImporters restricts who may import a package or its subpackages.
 var allowedImporters = map[string][]string{
 	"rpc": protocolPackages, "directory": protocolPackages, "pstore": protocolPackages, "tstore": protocolPackages,
 	"groupclient": protocolPackages, "readserver": protocolPackages, "coordinator": protocolPackages, "maintenance": protocolPackages,
 	"legacy":        {"index"},
-	"statetransfer": {"tstore", "restore"}, "restore": {"core"}, "refill": {"core"}, "feed": {"core"},
+	"statetransfer": {"tstore", "restore"}, "restore": {"core"}, "refill": {"core"}, "watch": {"core"}, "feed": {"core"},
 	"core":    {"node", "sim", "lab/pregenerate"},
 	"node":    {"cli", "lab", "cmd", "integration"},
 	"cli":     {"cli", "lab", "cmd", "integration"},

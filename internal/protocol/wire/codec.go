@@ -124,6 +124,7 @@ var messageTypes = []Value{
 	new(StopNotice),
 	new(TrafficRequest), new(TrafficReport),
 	new(SpaceRequest), new(SpaceReply),
+	new(PollRequest), new(PollResults), new(ChangedKeysRequest), new(ChangedKeys),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

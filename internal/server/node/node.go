@@ -195,6 +195,7 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 		var err error
 		n.core, err = core.New(environment, core.Config{
 			NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: n.resources.cacheSize, MemoryLimit: n.resources.memoryLimit, SoftwareVersion: release.GetVersion(),
+			MaxFollowers: n.resources.getMaxFollowers(),
 		})
 		if n.served.Node = n.core; err == nil {
 			n.startsAlone = len(n.core.GetNodeStatus().Nodes) == 1

@@ -31,6 +31,9 @@ type resources struct {
 	maxStorageFiles, maxConnections          int
 }
 
+// getMaxFollowers leaves a fifth of the connections to other requests.
+func (r resources) getMaxFollowers() int { return r.maxConnections - r.maxConnections/5 }
+
 func getResources(configuration config.Node, nodeCount int) (resources, error) {
 	// The Go runtime has already raised the soft limit to the hard limit.
 	var limit syscall.Rlimit

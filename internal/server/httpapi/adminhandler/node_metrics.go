@@ -44,6 +44,9 @@ func NewNodeCollector(node *nodeaccess.Node) prometheus.Collector {
 func (collector *nodeCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- collector.ready
 	descriptions <- collector.groups
+	for _, metric := range watchMetrics {
+		descriptions <- metric.description
+	}
 	for _, description := range collector.counters {
 		descriptions <- description
 	}
@@ -62,6 +65,9 @@ func (collector *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	metrics <- prometheus.MustNewConstMetric(collector.ready, prometheus.GaugeValue, ready)
 	metrics <- prometheus.MustNewConstMetric(collector.groups, prometheus.GaugeValue, float64(status.GroupCount))
+	for _, metric := range watchMetrics {
+		metrics <- prometheus.MustNewConstMetric(metric.description, metric.valueType, metric.getValue(&status.Watches))
+	}
 	counters := reflect.ValueOf(status.Counters)
 	for index, description := range collector.counters {
 		switch counter := counters.Field(index).Interface().(type) {

@@ -30,9 +30,10 @@ const (
 type Backend struct {
 	// Operations is nil, so an operation that the fake lacks panics.
 	api.Operations
-	// OnRead and OnWrite, unless nil, replace Read and Write. They may call ReadNow and WriteNow.
+	// OnRead, OnWrite and OnWatch, unless nil, replace Read, Write and Watch. They may call ReadNow and WriteNow.
 	OnRead  func(api.ReadRequest, func(api.ReadResult, error))
 	OnWrite func(api.WriteRequest, func(api.WriteResult, error))
+	OnWatch func(api.WatchRequest) (stop func(), err error)
 	Status  api.NodeStatus
 	// OnUnknownToken, unless nil, replaces the lookup of a token that the backend does not know.
 	OnUnknownToken func(done func(wire.Token, error))

@@ -103,6 +103,16 @@ func (adapter *netHTTPAdapter) Addr() net.Addr { return adapter.address }
 // ServeHTTP implements http.Handler. net/http sends 100 Continue by itself, on the first read of the body.
 func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
 	connection, _ := httpRequest.Context().Value(connectionContextKey{}).(*Connection)
+	if source := adapter.serveRequest(writer, httpRequest, connection); source != nil {
+		// The stream has a timeout for each write. An error means that it is closed already.
+		controller := http.NewResponseController(writer)
+		_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
+		serveEventStream(source, connection, streamSender{writer, connection}, httpRequest.Context().Done())
+	}
+}
+
+// serveRequest returns the Response.Events that remain to be sent.
+func (adapter *netHTTPAdapter) serveRequest(writer http.ResponseWriter, httpRequest *http.Request, connection *Connection) EventSource {
 	isFirst := connection.startRequest() == 1
 	defer connection.finishRequest()
 	if !isFirst {
@@ -150,6 +160,7 @@ func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest
 	if response.BodyStream != nil {
 		_, _ = io.Copy(sender, response.BodyStream)
 	}
+	return response.Events
 }
 
 // streamSender flushes each write. net/http would otherwise send a short response after the handler has returned,

@@ -61,6 +61,8 @@ type Connection struct {
 
 	// sendCount counts the writes in progress, to the socket or to an HTTP/2 stream.
 	requestCount, sendCount atomic.Int32
+	// eventStreamCount is not part of requestCount.
+	eventStreamCount atomic.Int32
 	// unfinishedResponseCount counts the HTTP/2 responses whose handlers are about to return, after which net/http writes again.
 	unfinishedResponseCount atomic.Int32
 	// idleSince is the time of the accept or of the last response. sendProgressAt is when sendCount left zero, or
@@ -108,6 +110,10 @@ func (connection *Connection) finishRequest() {
 	connection.requestCount.Add(-1)
 }
 
+func (connection *Connection) isServing() bool {
+	return connection.requestCount.Load() > 0 || connection.eventStreamCount.Load() > 0
+}
+
 func (connection *Connection) recordTime(field *atomic.Int64) {
 	field.Store(int64(time.Since(connection.table.createdAt)))
 }
@@ -136,7 +142,7 @@ func (connection *Connection) getIdleDuration(now time.Time) time.Duration {
 	switch {
 	case connection.isStalled(now):
 		return connection.getTimeSince(&connection.sendProgressAt, now)
-	case connection.requestCount.Load() == 0:
+	case !connection.isServing():
 		return connection.getTimeSince(&connection.idleSince, now)
 	default:
 		return -1

@@ -29,13 +29,14 @@ const (
 // ConnectionTable limits the number of connections. One client may hold all of them, until another needs
 // one: a full table evicts from the client that has the most.
 type ConnectionTable struct {
-	createdAt  time.Time
-	hashSeed   maphash.Seed
-	pacers     *pacers
-	shedder    admission.Shedder
-	monitor    *traffic.Monitor
-	isDraining atomic.Bool
-	drained    chan struct{}
+	createdAt    time.Time
+	hashSeed     maphash.Seed
+	pacers       *pacers
+	shedder      admission.Shedder
+	monitor      *traffic.Monitor
+	isDraining   atomic.Bool
+	drained      chan struct{}
+	eventStreams eventStreamSet
 	// droppedCount counts evicted and refused connections.
 	droppedCount, refusedHandshakeCount atomic.Uint64
 
@@ -211,7 +212,7 @@ func (table *ConnectionTable) startDrain() <-chan struct{} {
 		close(table.drained)
 	}
 	for _, connection := range table.connections {
-		if connection.requestCount.Load() == 0 && !connection.isDrainedByNetHTTP.Load() {
+		if !connection.isServing() && !connection.isDrainedByNetHTTP.Load() {
 			connection.interrupt()
 		}
 	}

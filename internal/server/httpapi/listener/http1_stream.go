@@ -25,12 +25,18 @@ type http1Stream struct {
 	// Most requests arrive in one piece, so the socket gets the deadline only if it must be read again.
 	receiveDeadline time.Time
 	hasReadDeadline bool
+	// eventSource, unless nil, is the body of the last response, whose header has been sent.
+	eventSource EventSource
 }
 
 // ServeHTTP1 passes the requests of stream, a Connection or a TLS stream over one, to handler. It closes stream.
 func ServeHTTP1(stream net.Conn, handler Handler) {
 	s := &http1Stream{stream: stream, connection: getConnection(stream), handler: handler}
 	for s.waitForInput() == nil && s.serveNextRequest() && !s.connection.IsDraining() {
+	}
+	if s.eventSource != nil {
+		s.releaseEmptyParser()
+		serveEventStream(s.eventSource, s.connection, stream, nil)
 	}
 	s.closeStream()
 }
@@ -110,10 +116,11 @@ func (s *http1Stream) serveRequest() (isReusable bool) {
 	}
 	defer response.reportSent()
 	framing := s.parser.getFraming()
-	if request.hasUnreadBody() {
+	// The close of a polled event stream must not linger.
+	if s.eventSource = response.Events; request.hasUnreadBody() && s.eventSource == nil {
 		s.connection.hasUnreadInput.Store(true)
 	}
-	framing.isLast = framing.isLast || request.IsBodyWithheld || request.hasUnreadBody()
+	framing.isLast = framing.isLast || s.eventSource != nil || request.IsBodyWithheld || request.hasUnreadBody()
 	return s.sendResponse(&response, framing)
 }
 

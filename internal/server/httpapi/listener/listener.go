@@ -69,7 +69,7 @@ func Bind(ctx context.Context, config Config) (*Listener, error) {
 	connections.pacers = newPacers(yielder.yieldToPoller)
 	var poller *socketPoller
 	if !config.UseNetHTTP {
-		if poller, err = startSocketPoller(connections, config.StartResponses); err != nil {
+		if poller, err = startSocketPoller(connections, config.StartResponses, yielder.yieldToPoller); err != nil {
 			yielder.closePipe()
 			return nil, errors.Join(err, socket.Close())
 		}
@@ -190,6 +190,7 @@ func (listener *Listener) Shutdown(ctx context.Context) error {
 	}
 	_ = listener.socket.Close()
 	drained := listener.connections.startDrain()
+	listener.EndEventStreams(publicapi.ErrNotReady)
 	// The only error is that of ctx, which the select below reports.
 	_ = listener.netHTTP.server.Shutdown(ctx)
 	select {

@@ -69,6 +69,8 @@ type Response struct {
 	Body    []byte
 	// BodyStream, unless nil, replaces body with one of unknown length. It must be a JSON object, which shows a truncation.
 	BodyStream io.Reader
+	// Events, unless nil, replaces body with one that lasts for minutes. An HTTP/1.1 connection ends with it.
+	Events EventSource
 	// OmittedBodySize is the Content-Length of a response to HEAD that has no body.
 	OmittedBodySize int
 	// DecodedBodySize, unless zero, is the length of body before its Content-Encoding.
@@ -98,10 +100,11 @@ func (response *Response) appendFields(encoded []byte) []byte {
 	if response.Version != 0 {
 		encoded = append(publicapi.AppendETag(append(encoded, "ETag: "...), uint64(response.Version)), "\r\n"...)
 	}
-	if response.BodyStream == nil && response.Status != http.StatusNotModified && response.Status != http.StatusNoContent {
+	hasLength := response.BodyStream == nil && response.Events == nil
+	if hasLength && response.Status != http.StatusNotModified && response.Status != http.StatusNoContent {
 		encoded = appendSizeField(encoded, "Content-Length", max(len(response.Body), response.OmittedBodySize))
 	}
-	if response.BodyStream == nil && response.ContentType != "" {
+	if hasLength && response.ContentType != "" {
 		encoded = appendSizeField(encoded, publicapi.SizeHeader, cmp.Or(response.DecodedBodySize, response.OmittedBodySize, len(response.Body)))
 	}
 	// A wildcard origin is safe because tokens are never cookies: a browser adds no credential by itself.

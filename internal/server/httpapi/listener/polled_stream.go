@@ -16,6 +16,8 @@ type polledSocket interface {
 	setNonblocking(isNonblocking bool)
 	// recordInputEvent must precede a Read that follows an event.
 	recordInputEvent()
+	// hasPeerClosed reports a hangup or an error that the poller has seen.
+	hasPeerClosed() bool
 	hasUnsentBytes() bool
 	takeUnsentBytes() []byte
 }
@@ -44,6 +46,7 @@ const (
 	stepReadRequest streamStep = iota
 	stepCallHandler
 	stepSendResponse
+	stepSendEvents
 )
 
 // polledStream serves an HTTP/1.1 connection without a goroutine of its own, whose stack and buffers would leave the
@@ -64,11 +67,14 @@ type polledStream struct {
 	onReady func()
 	// onClosed removes the stream from its poller.
 	onClosed func()
+	// events is the last response, if that has an EventSource. eventQueue then replaces queue.
+	events     *eventStream
+	eventQueue *streamQueue
 }
 
 // newPolledStream returns a stream that its caller owns.
-func newPolledStream(stream net.Conn, handler Handler, socket polledSocket, queue *streamQueue) *polledStream {
-	s := &polledStream{http1Stream: http1Stream{stream: stream, connection: getConnection(stream), handler: handler}, socket: socket, queue: queue}
+func newPolledStream(stream net.Conn, handler Handler, socket polledSocket, queue, eventQueue *streamQueue) *polledStream {
+	s := &polledStream{http1Stream: http1Stream{stream: stream, connection: getConnection(stream), handler: handler}, socket: socket, queue: queue, eventQueue: eventQueue}
 	s.onReady = func() { queue.addStreams(s) }
 	s.onTurn = func(isAdmitted bool) {
 		s.parser.request.IsRefused = s.parser.request.IsRefused || !isAdmitted
@@ -97,6 +103,9 @@ func (s *polledStream) runStep() PendingResponse {
 		return s.readRequest()
 	case stepCallHandler:
 		return s.callHandler()
+	case stepSendEvents:
+		s.sendEvents()
+		return nil
 	default:
 		response := s.pending.FinishResponse()
 		s.pending = nil
@@ -216,6 +225,10 @@ func (s *polledStream) runBlocking(serve func() (isReusable bool)) {
 	s.socket.setNonblocking(false)
 	go func() {
 		isReusable := serve()
+		if s.eventSource != nil {
+			s.startEvents()
+			return
+		}
 		// The close of a connection with unread input lingers, which blocks.
 		s.socket.setNonblocking(isReusable)
 		s.continueStream(isReusable)

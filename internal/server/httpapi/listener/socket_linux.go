@@ -143,6 +143,7 @@ func (socket *rawSocket) writeWithFlags(buffer []byte, flags uintptr) (totalCoun
 
 func (socket *rawSocket) setNonblocking(isNonblocking bool) { socket.isNonblocking = isNonblocking }
 func (socket *rawSocket) recordInputEvent()                 { socket.isDrained = false }
+func (socket *rawSocket) hasPeerClosed() bool               { return socket.hasHangup.Load() }
 func (socket *rawSocket) hasUnsentBytes() bool              { return len(socket.unsent) > 0 }
 
 func (socket *rawSocket) takeUnsentBytes() (unsent []byte) {

@@ -27,7 +27,7 @@ func refuseQueuedConnection(syscall.RawConn, []byte) (ClientAddress, bool) {
 // socketPoller exists only on Linux. Elsewhere each connection has a goroutine.
 type socketPoller struct{}
 
-func startSocketPoller(*ConnectionTable, func([]PendingResponse)) (*socketPoller, error) {
+func startSocketPoller(*ConnectionTable, func([]PendingResponse), func()) (*socketPoller, error) {
 	return nil, nil //nolint:nilnil // The listener works without one.
 }
 

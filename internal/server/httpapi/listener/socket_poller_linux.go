@@ -17,18 +17,18 @@ const maxPolledEventCount = 256
 // socketPoller reports the input of polled streams. Its edge-triggered epoll instance is itself a file in the runtime's
 // poller, so waiting takes no thread, and peers' sockets get their turn between two polls.
 type socketPoller struct {
-	file  *os.File
-	raw   syscall.RawConn
-	table *ConnectionTable
-	queue *streamQueue
+	file              *os.File
+	raw               syscall.RawConn
+	table             *ConnectionTable
+	queue, eventQueue *streamQueue
 
 	mutex sync.Mutex
 	// streams is indexed by descriptor. An event of a closed socket may reach its successor, which only reads in vain.
 	streams []*polledStream
 }
 
-// startSocketPoller returns a poller that the caller must stop.
-func startSocketPoller(table *ConnectionTable, startResponses func([]PendingResponse)) (*socketPoller, error) {
+// startSocketPoller returns a poller that the caller must stop. Its event streams call yield to let other work go first.
+func startSocketPoller(table *ConnectionTable, startResponses func([]PendingResponse), yield func()) (*socketPoller, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -41,7 +41,7 @@ func startSocketPoller(table *ConnectionTable, startResponses func([]PendingResp
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	poller := &socketPoller{file: file, raw: raw, table: table, queue: startStreamQueue(startResponses)}
+	poller := &socketPoller{file: file, raw: raw, table: table, queue: startStreamQueue(startResponses, func() {}), eventQueue: startStreamQueue(nil, yield)}
 	go poller.pollSockets()
 	return poller, nil
 }
@@ -50,6 +50,7 @@ func startSocketPoller(table *ConnectionTable, startResponses func([]PendingResp
 func (poller *socketPoller) stop() {
 	_ = poller.file.SetReadDeadline(time.Unix(1, 0))
 	poller.queue.stop()
+	poller.eventQueue.stop()
 }
 
 // startStream serves stream, a Connection or a TLS stream over one, until it is closed.
@@ -59,7 +60,7 @@ func (poller *socketPoller) startStream(stream net.Conn, handler Handler) {
 		go ServeHTTP1(stream, handler)
 		return
 	}
-	polled := newPolledStream(stream, handler, socket, poller.queue)
+	polled := newPolledStream(stream, handler, socket, poller.queue, poller.eventQueue)
 	if err := poller.addStream(polled, socket); err != nil {
 		polled.closePolledStream()
 		return

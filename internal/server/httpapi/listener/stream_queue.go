@@ -13,6 +13,8 @@ const streamBatchSize = 32
 // stays on one processor, and a heavy one uses all.
 type streamQueue struct {
 	startResponses func([]PendingResponse)
+	// yield runs after each full batch.
+	yield func()
 
 	mutex sync.Mutex
 	// streams waits from headIndex on.
@@ -24,8 +26,8 @@ type streamQueue struct {
 	isResidentIdle, isStopped bool
 }
 
-func startStreamQueue(startResponses func([]PendingResponse)) *streamQueue {
-	queue := &streamQueue{startResponses: startResponses, wakeUps: make(chan struct{}, 1), isResidentIdle: true}
+func startStreamQueue(startResponses func([]PendingResponse), yield func()) *streamQueue {
+	queue := &streamQueue{startResponses: startResponses, yield: yield, wakeUps: make(chan struct{}, 1), isResidentIdle: true}
 	go func() {
 		worker := queue.newWorker()
 		for range queue.wakeUps {
@@ -98,7 +100,9 @@ func (worker *streamWorker) emptyQueue(isResident bool) {
 		if count == 0 {
 			return
 		}
-		worker.runStreams(worker.batch[:count])
+		if worker.runStreams(worker.batch[:count]); count == streamBatchSize {
+			worker.queue.yield()
+		}
 	}
 }
 

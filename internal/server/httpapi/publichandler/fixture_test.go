@@ -14,8 +14,9 @@ import (
 // fixture is a Handler on loopback, and a client of it.
 type fixture struct {
 	*apitest.Client
-	handler *Handler
-	metrics *listener.RequestMetrics
+	handler  *Handler
+	metrics  *listener.RequestMetrics
+	listener *listener.Listener
 }
 
 type fixtureConfig struct {
@@ -36,7 +37,7 @@ func startFixture(t testing.TB, config fixtureConfig) *fixture {
 	})
 	apitest.RequireNoError(t, err)
 	bound.Start()
-	return &fixture{apitest.NewClient(t, backend, bound.GetAddress(), config.TLS, bound.Shutdown), handler, metrics}
+	return &fixture{apitest.NewClient(t, backend, bound.GetAddress(), config.TLS, bound.Shutdown), handler, metrics, bound}
 }
 
 func startAdapterFixture(t *testing.T, adapter apitest.Adapter) *fixture {

@@ -25,6 +25,7 @@ type Handler struct {
 	// responses counts the bytes of large responses other than values, until they are sent.
 	responses                *admission.Limiter[listener.ClientAddress]
 	batches                  *admission.Pool[listener.ClientAddress, *listener.Connection]
+	largeEvents              *eventBudget
 	smallWrites, largeWrites *admission.Pool[wire.Digest, wire.ShardID]
 	imports, scans           *admission.Limiter[wire.Digest]
 	tokenRates               *tokenRates
@@ -52,6 +53,7 @@ func New(node *nodeaccess.Node, config Config, metrics *listener.RequestMetrics)
 		reader:       newKeyReader(node, max(node.Genesis.ShardCount, 1), limits),
 		responses:    newByteLimiter(limits.mediumValueBytes),
 		batches:      admission.NewPool[listener.ClientAddress, *listener.Connection](limits.batchBytes),
+		largeEvents:  newEventBudget(limits.largeEventBytes),
 		smallWrites:  admission.NewPool[wire.Digest, wire.ShardID](limits.smallWriteBytes),
 		largeWrites:  newLargeWritePool(limits.largeWriteBytes),
 		imports:      admission.NewLimiter[wire.Digest](importAdmission),
@@ -149,6 +151,11 @@ func (handler *Handler) routeRequest(request *listener.Request) (string, listene
 			return "other", listener.NewMethodNotAllowedResponse("GET, OPTIONS")
 		}
 		return "batch", handler.serveBatch(request, query)
+	case publicapi.WatchPath:
+		if request.Method != http.MethodGet {
+			return "other", listener.NewMethodNotAllowedResponse("GET, OPTIONS")
+		}
+		return "watch", handler.serveWatch(request, query)
 	case publicapi.EndpointsPath:
 		if request.IsRefused {
 			return "other", listener.NewProblemResponse(publicapi.ErrOverloaded)

@@ -34,6 +34,7 @@ var (
 type memoryLimits struct {
 	readCount                                     int
 	mediumValueBytes, largeValueBytes, batchBytes int
+	largeEventBytes                               int
 	smallWriteBytes, largeWriteBytes              int
 }
 
@@ -44,6 +45,7 @@ func newMemoryLimits(memoryLimit int64) memoryLimits {
 		mediumValueBytes: size / 32,
 		largeValueBytes:  size / 32 * 3,
 		batchBytes:       size / 16,
+		largeEventBytes:  size / 8,
 		smallWriteBytes:  min(size/16, 32<<20),
 		largeWriteBytes:  min(size/8, 32<<20),
 	}

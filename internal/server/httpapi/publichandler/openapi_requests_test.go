@@ -32,7 +32,8 @@ func newExampleRequest(t *testing.T, method, path string) *exampleRequest {
 	}}
 	query := map[string]string{
 		publicapi.KeyValuePath: "key=newsroom/a", publicapi.BatchPath: "key=newsroom/a&key=b", publicapi.EndpointsPath: "format=compact",
-		publicapi.ScanPath: "shard=1", publicapi.VersionPath: "shard=1", publicapi.SalvagePath: "shard=1", publicapi.GenerationPath: "shard=1",
+		publicapi.WatchPath: "key=newsroom/a",
+		publicapi.ScanPath:  "shard=1", publicapi.VersionPath: "shard=1", publicapi.SalvagePath: "shard=1", publicapi.GenerationPath: "shard=1",
 		publicapi.RunPath: "shards=1&run=" + id, publicapi.OpenRunsPath: "shards=1", publicapi.ImportPath: "key=newsroom/a&id=" + id,
 	}[path]
 	generationQuery := fmt.Sprintf("&generation=1&time=%d", time.Now().UnixMilli())
@@ -98,6 +99,7 @@ func failEveryOperation(err error) requestFault {
 			backend := request.Backend
 			backend.OnRead = func(_ api.ReadRequest, done func(api.ReadResult, error)) { done(api.ReadResult{}, err) }
 			backend.ConfirmationErrors = map[api.TokenSource]error{api.SourceAnyShard: err, api.SourceSystemShard: err}
+			backend.OnWatch = func(api.WatchRequest) (func(), error) { return nil, err }
 			backend.ResolveError = err
 		})
 	}

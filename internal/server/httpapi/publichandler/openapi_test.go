@@ -156,8 +156,8 @@ func TestOpenAPIHasTheServedStatusesAndHeaders(t *testing.T) {
 }
 
 func validateResponse(t *testing.T, route *routers.Route, response apitest.Response) {
-	// The validator skips responses to HEAD, and has no decoder for a scan.
-	hasNoDecodableBody := route.Method == http.MethodHead || response.Header.Get("Content-Type") == publicapi.ScanContentType
+	// The validator skips responses to HEAD, and has no decoder for a scan or a watch.
+	hasNoDecodableBody := route.Method == http.MethodHead || slices.Contains([]string{publicapi.ScanContentType, publicapi.WatchContentType}, response.Header.Get("Content-Type"))
 	err := openapi3filter.ValidateResponse(t.Context(), &openapi3filter.ResponseValidationInput{
 		RequestValidationInput: &openapi3filter.RequestValidationInput{Request: &http.Request{Method: http.MethodGet}, Route: route},
 		Status:                 response.Status, Header: response.Header, Body: io.NopCloser(strings.NewReader(response.Body)),

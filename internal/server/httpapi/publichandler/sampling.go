@@ -26,7 +26,7 @@ func sampleRequest(request *listener.Request) {
 	monitor.AddSample(sample)
 }
 
-// listRequestKeys returns the keys of a read, a write or a batch, and nothing if its target is invalid.
+// listRequestKeys returns the keys of a read, a write, a batch or a watch, and nothing if its target is invalid.
 func listRequestKeys(request *listener.Request) (keys []string) {
 	path, query := listener.SplitTarget(request.Target)
 	if suffix, isKeyPath := cutKeyPath(path); isKeyPath {
@@ -37,6 +37,11 @@ func listRequestKeys(request *listener.Request) (keys []string) {
 		reads, _ := parseBatchQuery(query, request.CountKeys())
 		for index := range reads {
 			keys = append(keys, reads[index].key)
+		}
+	} else if string(path) == publicapi.WatchPath {
+		watch, _ := parseWatchQuery(query, request.CountKeys())
+		for _, watched := range watch.Keys {
+			keys = append(keys, watched.Key)
 		}
 	}
 	return keys

@@ -1,0 +1,108 @@
+package watch
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+)
+
+// minBurstCount admits two followers with the most keys on an idle node.
+const minBurstCount = 64
+
+// readQueue is a token bucket of reads that holds one second of its rate. Clients with waiting keys take turns.
+// A key may wait for several clients, and the first turn starts its read.
+type readQueue struct {
+	need      readNeed
+	clock     env.Clock
+	getRate   func() float64
+	startRead func(*followedKey)
+
+	// clients has those with a backlog, next turn first. count is the sum of those backlogs.
+	clients     []*client
+	count       int
+	spent       float64
+	updatedAt   time.Duration
+	isScheduled bool
+}
+
+func (q *readQueue) addKey(key *followedKey, charged *client) {
+	backlog := &charged.backlogs[q.need]
+	if *backlog == nil {
+		*backlog, q.clients = new(keyBacklog), append(q.clients, charged)
+	}
+	if (*backlog).addKey(key) {
+		q.count++
+	}
+	if !q.isScheduled {
+		q.isScheduled = true
+		q.clock.RunAfterBatch(q.startReads)
+	}
+}
+
+// canAdmit reports whether addedCount more keys of a client would get their turns within maxWait. asking may be nil.
+func (q *readQueue) canAdmit(asking *client, addedCount int, maxWait time.Duration) bool {
+	rate, freeCount := q.refillBucket()
+	ownCount, clientCount := addedCount, len(q.clients)+1
+	if asking != nil {
+		ownCount += asking.getBacklog(q.need)
+	}
+	return addedCount == 0 || float64(min(q.count+addedCount, clientCount*ownCount)) <= freeCount+rate*maxWait.Seconds()
+}
+
+func (q *readQueue) chargeReads(count float64) { q.spent += count }
+
+func (q *readQueue) refillBucket() (rate, freeCount float64) {
+	now, rate := q.clock.Now(), q.getRate()
+	q.spent, q.updatedAt = max(0, q.spent-rate*(now-q.updatedAt).Seconds()), now
+	return rate, max(rate, minBurstCount) - q.spent
+}
+
+func (q *readQueue) startReads() {
+	for len(q.clients) > 0 {
+		if rate, freeCount := q.refillBucket(); freeCount < 1 {
+			q.clock.RunAfter(time.Duration((1-freeCount)/rate*float64(time.Second))+time.Millisecond, q.startReads)
+			return
+		}
+		if key := q.takeKey(); key.need == q.need && !key.isBusy {
+			q.spent++
+			q.startRead(key)
+		}
+	}
+	q.isScheduled = false
+}
+
+func (q *readQueue) takeKey() *followedKey {
+	next := q.clients[0]
+	q.clients[0], q.clients, q.count = nil, q.clients[1:], q.count-1
+	key := next.backlogs[q.need].takeKey()
+	if next.getBacklog(q.need) > 0 {
+		q.clients = append(q.clients, next)
+	} else {
+		next.backlogs[q.need] = nil
+	}
+	return key
+}
+
+// keyBacklog is a queue of distinct keys, so the many followers of one key behind one address count once.
+type keyBacklog struct {
+	keys     []*followedKey
+	isQueued map[*followedKey]bool
+}
+
+func (b *keyBacklog) addKey(key *followedKey) (isNew bool) {
+	if b.isQueued[key] {
+		return false
+	}
+	if b.isQueued == nil {
+		b.isQueued = map[*followedKey]bool{}
+	}
+	b.keys, b.isQueued[key] = append(b.keys, key), true
+	return true
+}
+
+func (b *keyBacklog) takeKey() *followedKey {
+	key := b.keys[0]
+	b.keys[0], b.keys = nil, b.keys[1:]
+	delete(b.isQueued, key)
+	return key
+}

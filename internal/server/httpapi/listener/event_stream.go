@@ -1,0 +1,137 @@
+package listener
+
+import (
+	"io"
+	"sync"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+)
+
+const (
+	// EventBufferSize is the most that one write of an event stream takes. It is the size of a TLS record.
+	EventBufferSize = 16 << 10
+	// eventEndTimeout is how long a client has to accept the last event, so that it cannot delay a stop.
+	eventEndTimeout = 500 * time.Millisecond
+)
+
+// EventSource supplies the body of a response that lasts for minutes. The listener takes bytes only when the client has
+// accepted the previous ones, so the source decides what a slow client gets. No method may block.
+type EventSource interface {
+	// Start is the first call. The source calls wake, on any goroutine, whenever TakeBytes may have something new.
+	Start(wake func())
+	// TakeBytes returns up to EventBufferSize bytes, or none, and whether the body ends after them. It may append them to
+	// buffer. They stay valid until its next call.
+	TakeBytes(buffer []byte) (data []byte, isLast bool)
+	// End asks the source to end the body soon. It may be called on any goroutine, and also after Close.
+	End(problem *publicapi.Problem)
+	// Close follows the last TakeBytes.
+	Close()
+}
+
+// eventBuffers are shared, so an idle stream holds none.
+var eventBuffers = sync.Pool{New: func() any { return new([EventBufferSize]byte) }}
+
+// eventStream is a response with an EventSource. It counts as no request, so no limit on requests applies to it.
+type eventStream struct {
+	source     EventSource
+	connection *Connection
+}
+
+// eventStreamSet has the streams of a listener.
+type eventStreamSet struct {
+	mutex   sync.Mutex
+	streams map[*eventStream]struct{}
+}
+
+// openEventStream returns a stream that the caller must close.
+func openEventStream(source EventSource, connection *Connection, wake func()) *eventStream {
+	s, set := &eventStream{source: source, connection: connection}, &connection.table.eventStreams
+	connection.eventStreamCount.Add(1)
+	source.Start(wake)
+	set.mutex.Lock()
+	if set.streams == nil {
+		set.streams = map[*eventStream]struct{}{}
+	}
+	set.streams[s] = struct{}{}
+	set.mutex.Unlock()
+	if connection.IsDraining() {
+		source.End(publicapi.ErrNotReady)
+	}
+	return s
+}
+
+func (s *eventStream) closeEventStream() {
+	set := &s.connection.table.eventStreams
+	set.mutex.Lock()
+	delete(set.streams, s)
+	set.mutex.Unlock()
+	s.connection.recordTime(&s.connection.idleSince)
+	s.connection.eventStreamCount.Add(-1)
+	s.source.Close()
+}
+
+// sendNext writes once, unless the source has nothing. isOpen is false after the last bytes, and after an error.
+func (s *eventStream) sendNext(writer io.Writer) (hasSent, isOpen bool) {
+	buffer := eventBuffers.Get().(*[EventBufferSize]byte)
+	defer eventBuffers.Put(buffer)
+	data, isLast := s.source.TakeBytes(buffer[:0])
+	if len(data) == 0 {
+		return false, !isLast
+	}
+	_, err := writer.Write(data)
+	return true, err == nil && !isLast
+}
+
+// serveEventStream sends the body of source to a writer that blocks. It returns when that ends, or when isCancelled is closed.
+func serveEventStream(source EventSource, connection *Connection, writer io.Writer, isCancelled <-chan struct{}) {
+	wakeUps := make(chan struct{}, 1)
+	s := openEventStream(source, connection, func() {
+		select {
+		case wakeUps <- struct{}{}:
+		default:
+		}
+	})
+	defer s.closeEventStream()
+	// A deadline would not end an HTTP/2 write whose connection is blocked.
+	timeout := time.AfterFunc(transferTimeout, connection.interrupt)
+	defer timeout.Stop()
+	for {
+		timeout.Reset(transferTimeout)
+		if hasSent, isOpen := s.sendNext(writer); !isOpen {
+			return
+		} else if hasSent {
+			continue
+		}
+		timeout.Stop()
+		select {
+		case <-wakeUps:
+		case <-isCancelled:
+			return
+		}
+	}
+}
+
+// EndEventStreams ends the open streams with problem. It closes the connections whose clients do not accept that in time.
+func (listener *Listener) EndEventStreams(problem *publicapi.Problem) {
+	set := &listener.connections.eventStreams
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	ended := make([]*eventStream, 0, len(set.streams))
+	for s := range set.streams {
+		s.source.End(problem)
+		ended = append(ended, s)
+	}
+	if len(ended) == 0 {
+		return
+	}
+	time.AfterFunc(eventEndTimeout, func() {
+		set.mutex.Lock()
+		defer set.mutex.Unlock()
+		for _, s := range ended {
+			if _, isOpen := set.streams[s]; isOpen {
+				s.connection.interrupt()
+			}
+		}
+	})
+}
