@@ -59,7 +59,7 @@ The flags fill in the rest.`,
 	flags.BoolVar(&options.defaults.IsPrefixLiteral, "literal-prefix", false, "add no / to the prefix, so that example.org also covers example.org.uk")
 	flags.StringVar(&options.defaults.Holder, "holder", "", "who receives the token (default: the holder of your token)")
 	flags.StringVar(&options.expires, "expires", "", "lifetime, such as 12h or 90d (default: unlimited)")
-	flags.Uint32Var(&options.defaults.RateLimit, "rate-limit", 0, "writes per second that each node admits (default: unlimited)")
+	flags.Uint32Var(&options.defaults.RateLimit, "rate-limit", 0, "writes per second that the whole cluster admits (default: unlimited)")
 	flags.StringVar(&options.inputPath, "file", "", "CSV `FILE` with one token a line")
 	flags.StringVar(&options.outputPath, "output", "", "new `FILE` for the secrets, with mode 0600 (default: standard output)")
 	flags.BoolVar(&options.allowsDuplicates, "allow-duplicates", false, "with --file and no --output, accept rows that already have a token")

@@ -40,6 +40,9 @@ type Operations interface {
 	ConfirmToken(hash wire.Digest, source TokenSource, done func(wire.Token, error))
 	// IsTokenKnown reports whether Authorize would answer without a lookup.
 	IsTokenKnown(hash wire.Digest) bool
+	// TakePermits returns up to request.Count permits of a token whose RateLimit is not zero. It fails with ErrUnavailable
+	// if no node that counts them answers.
+	TakePermits(request PermitRequest, done func(int, error))
 	// Scan returns one shard's next keys in order. Each key is at least as new as the start of the call.
 	Scan(request ScanRequest, done func(ScanResult, error))
 	// Import stores many keys by rewriting whole pages. After an error, any subset may have been stored.

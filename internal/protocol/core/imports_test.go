@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"clustertime"},
 	{"rpc", "eventloop", "transport", "contract/publicapi", "sim/simenv", "httpapi/admission", "httpapi/traffic"},
 	{"directory", "storage", "auth", "httpapi/listener"},
-	{"groupclient"},
+	{"groupclient", "ratelimit"},
 	{"statetransfer"},
 	{"pstore", "tstore", "lease"},
 	{"readserver", "httpapi/nodeaccess"},
@@ -38,7 +38,7 @@ var layers = [][]string{
 }
 
 // protocolPackages must be deterministic, so that one seed replays a cluster.
-var protocolPackages = []string{"wire", "env", "hedging", "index", "page", "catalogtable", "legacy", "placement", "clustertime", "rpc", "directory", "groupclient", "statetransfer", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "refill", "feed", "watch", "restore", "nodesteps", "core"}
+var protocolPackages = []string{"wire", "env", "hedging", "index", "page", "catalogtable", "legacy", "placement", "clustertime", "rpc", "directory", "groupclient", "statetransfer", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "refill", "feed", "watch", "restore", "nodesteps", "ratelimit", "core"}
 
 // allowedImporters restricts who may import a package or its subpackages.
 var allowedImporters = map[string][]string{

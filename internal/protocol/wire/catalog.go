@@ -98,7 +98,7 @@ type Token struct {
 	CreatedAt Timestamp
 	// ExpiresAt is zero for a token that does not expire.
 	ExpiresAt Timestamp
-	// RateLimit is the number of writes per second that each node admits. Zero means no limit.
+	// RateLimit is the number of writes per second that the whole cluster admits. Zero means no limit.
 	RateLimit uint32
 	// UnnamedOrigin is the ID of the last token in the chain that took its holder's name from its own issuer or user.
 	UnnamedOrigin string

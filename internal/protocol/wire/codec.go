@@ -125,6 +125,7 @@ var messageTypes = []Value{
 	new(TrafficRequest), new(TrafficReport),
 	new(SpaceRequest), new(SpaceReply),
 	new(PollRequest), new(PollResults), new(ChangedKeysRequest), new(ChangedKeys),
+	new(PermitRequest), new(PermitGrant),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -25,12 +26,23 @@ func HashSecret(secret string) wire.Digest { return sha256.Sum256([]byte(secret)
 
 // ParseBearer returns the hash of the secret in an Authorization header (RFC 6750, section 2.1).
 func ParseBearer(header []byte) (wire.Digest, error) {
-	scheme, secret, _ := bytes.Cut(header, []byte(" "))
-	secret = bytes.TrimLeft(secret, " ")
+	scheme, secret := splitAuthorization(header)
 	if !bytes.EqualFold(scheme, []byte("Bearer")) || len(secret) == 0 || bytes.ContainsFunc(secret, isNotVisibleASCII) {
 		return wire.Digest{}, ErrMalformedAuthorization
 	}
 	return HashSecret(string(secret)), nil
+}
+
+// DeriveKeeperSeed returns api.PermitRequest.Seed for the secret in an Authorization header.
+func DeriveKeeperSeed(header []byte) uint64 {
+	_, secret := splitAuthorization(header)
+	digest := HashSecret("keepers " + string(secret))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+func splitAuthorization(header []byte) (scheme, secret []byte) {
+	scheme, secret, _ = bytes.Cut(header, []byte(" "))
+	return scheme, bytes.TrimLeft(secret, " ")
 }
 
 func isNotVisibleASCII(character rune) bool { return character <= ' ' || character > '~' }

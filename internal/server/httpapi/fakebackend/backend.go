@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
@@ -70,6 +72,7 @@ type Backend struct {
 	RunError, ResolveError error
 
 	mutex   sync.Mutex
+	permits *rate.Limiter
 	tokens  map[wire.Digest]wire.Token
 	version wire.Version
 	items   map[string]api.ReadResult
@@ -226,6 +229,16 @@ func (backend *Backend) Authorize(hash wire.Digest, roles wire.Roles, done func(
 	default:
 		done(token, nil)
 	}
+}
+
+// TakePermits implements api.Operations, with one bucket for all tokens.
+func (backend *Backend) TakePermits(request api.PermitRequest, done func(int, error)) {
+	if backend.permits == nil {
+		backend.permits = rate.NewLimiter(rate.Limit(request.RateLimit), int(request.RateLimit))
+	}
+	count := min(request.Count, int(backend.permits.Tokens()))
+	backend.permits.AllowN(time.Now(), count)
+	done(count, nil)
 }
 
 // Scan implements api.Operations, as if every key were in every shard and held by nodes 1 and 2.

@@ -28,7 +28,7 @@ type Handler struct {
 	largeEvents              *eventBudget
 	smallWrites, largeWrites *admission.Pool[wire.Digest, wire.ShardID]
 	imports, scans           *admission.Limiter[wire.Digest]
-	tokenRates               *tokenRates
+	requestRates             *requestRates
 	auditRestore             func(request *listener.Request, token wire.Token, detail string) error
 	endpointCache            endpointCache
 	uploads                  uploadTable
@@ -58,7 +58,7 @@ func New(node *nodeaccess.Node, config Config, metrics *listener.RequestMetrics)
 		largeWrites:  newLargeWritePool(limits.largeWriteBytes),
 		imports:      admission.NewLimiter[wire.Digest](importAdmission),
 		scans:        admission.NewLimiter[wire.Digest](scanAdmission),
-		tokenRates:   newTokenRates(),
+		requestRates: newRequestRates(),
 		auditRestore: config.AuditRestore,
 	}
 }

@@ -62,7 +62,10 @@ func (handler *Handler) serveImport(request *listener.Request, token wire.Token,
 	if problem != nil {
 		return listener.NewProblemResponse(problem)
 	}
-	entries = publicapi.ResolveRepeatedKeys(entries)
+	// No shard commits a run for entries that the rate limit refuses.
+	if entries, problem = handler.admitImportEntries(request, token, publicapi.ResolveRepeatedKeys(entries)); problem != nil {
+		return listener.NewProblemResponse(problem)
+	}
 	var result publicapi.ImportResponse
 	switch {
 	case query.values.Has("run") || template.RestoreGeneration != 0 || len(entries) == 0:
@@ -111,13 +114,6 @@ func (handler *Handler) importInOwnRun(
 	if err != nil {
 		return result, nodeaccess.GetProblem(err)
 	}
-	if token.RateLimit > 0 {
-		// No shard commits a run for entries that the rate limit would refuse.
-		entries = entries[:min(len(entries), int(token.RateLimit))]
-		if int(handler.tokenRates.getLimiter(token).Tokens()) < min(len(entries), firstImportStepSize) {
-			return result, newRateLimitProblem(token)
-		}
-	}
 	run := newAttemptRun(attempt, maxVersion, entries, status.ShardCount)
 	attempt.Run = run.Command.ID
 	if _, err := handler.updateImportRun(run); err != nil {
@@ -142,17 +138,8 @@ func (handler *Handler) importEntries(origin listener.Origin, entries []entrycod
 	deadline, isCharged := time.Now().Add(importDuration), map[wire.ShardID]bool{}
 	for stepSize := firstImportStepSize; len(entries) > 0; {
 		startedAt := time.Now()
-		if stepSize = min(stepSize, len(entries)); token.RateLimit > 0 {
-			stepSize = min(stepSize, int(token.RateLimit))
-		}
-		if total.ProcessedCount > 0 && startedAt.After(deadline) {
+		if stepSize = min(stepSize, len(entries)); total.ProcessedCount > 0 && startedAt.After(deadline) {
 			break
-		}
-		if !handler.tokenRates.allowWrites(token, startedAt, stepSize) {
-			if total.ProcessedCount > 0 {
-				break
-			}
-			return total, newRateLimitProblem(token)
 		}
 		step.Entries, step.IsShardCancelled = make([]api.ImportEntry, stepSize), maps.Clone(isCharged)
 		for index, entry := range entries[:stepSize] {
@@ -161,7 +148,7 @@ func (handler *Handler) importEntries(origin listener.Origin, entries []entrycod
 			// Each shard records a result for each cancelled ID, as it does for a write.
 			if shard := wire.GetShard(entry.Key, status.ShardCount); !isCharged[shard] {
 				isCharged[shard] = true
-				handler.tokenRates.chargeWrites(token, startedAt, len(step.CancelIDs))
+				handler.requestRates.chargeRequests(token, startedAt, len(step.CancelIDs))
 			}
 		}
 		// There is no timeout here: the admission must last as long as the operation does.

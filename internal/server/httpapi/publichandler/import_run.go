@@ -20,8 +20,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/nodeaccess"
 )
 
-// runShardsPerWrite is the number of shards in a request to publicapi.RunPath that count as one further write.
-const runShardsPerWrite = 16
+// runShardsPerRequest is the number of shards in a request to publicapi.RunPath that count as one further request.
+const runShardsPerRequest = 16
 
 var runActions = map[string]wire.ImportAction{
 	publicapi.RunResume: wire.ImportResume, publicapi.RunRenew: wire.ImportRenew, publicapi.RunAbort: wire.ImportAbort,
@@ -95,7 +95,7 @@ func (handler *Handler) serveOpenRuns(_ *listener.Request, token wire.Token, que
 func (handler *Handler) runAdmittedShardRequest(token wire.Token, query *queryParameters, serve func([]wire.ShardID) (any, error)) listener.Response {
 	shards := handler.getShardsParameter(query)
 	return handler.runAdmittedScan(token, query, func() listener.Response {
-		handler.tokenRates.chargeWrites(token, time.Now(), len(shards)/runShardsPerWrite)
+		handler.requestRates.chargeRequests(token, time.Now(), len(shards)/runShardsPerRequest)
 		return nodeaccess.NewResultResponse(serve(shards))
 	})
 }

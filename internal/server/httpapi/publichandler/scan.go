@@ -49,8 +49,8 @@ func (handler *Handler) runAdmittedScan(token wire.Token, query *queryParameters
 	switch {
 	case query.problem != nil:
 		return listener.NewProblemResponse(query.problem)
-	case !handler.tokenRates.allowWrites(token, time.Now(), 1):
-		return listener.NewProblemResponse(newRateLimitProblem(token))
+	case !handler.requestRates.allowRequests(token, time.Now(), 1):
+		return listener.NewProblemResponse(newRequestRateProblem(token))
 	case !handler.scans.Acquire(token.Hash, 1):
 		return listener.NewProblemResponse(publicapi.ErrOverloaded)
 	}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
-	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -160,10 +159,10 @@ func (charge *writeCharge) reduceSize(size int) {
 	charge.size = size
 }
 
-// admitWrite reserves memory for a value of size bytes.
+// admitWrite takes a permit, and reserves memory for a value of size bytes.
 func (handler *Handler) admitWrite(request *listener.Request, token wire.Token, key string, size int) (*writeCharge, *publicapi.Problem) {
-	if !handler.tokenRates.allowWrites(token, time.Now(), 1) {
-		return nil, newRateLimitProblem(token)
+	if _, problem := handler.takePermits(request, token, 1, 0); problem != nil {
+		return nil, problem
 	}
 	pool, shard := handler.largeWrites, wire.GetShard(key, handler.reader.shardCount)
 	if size <= maxSmallWriteSize {

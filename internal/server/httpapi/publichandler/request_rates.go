@@ -13,8 +13,8 @@ import (
 // maxRateLimitedTokens limits the cache. An evicted token starts again with a full burst.
 const maxRateLimitedTokens = 4096
 
-// tokenRates enforces wire.Token.RateLimit, with a burst of one second.
-type tokenRates struct {
+// requestRates applies wire.Token.RateLimit on this node to the requests that change no key, with a burst of one second.
+type requestRates struct {
 	limiters *lru.Cache[tokenRate, *rate.Limiter]
 }
 
@@ -24,24 +24,24 @@ type tokenRate struct {
 	limit uint32
 }
 
-func newTokenRates() *tokenRates {
+func newRequestRates() *requestRates {
 	// The only error is for a size that is not positive.
 	limiters, _ := lru.New[tokenRate, *rate.Limiter](maxRateLimitedTokens)
-	return &tokenRates{limiters: limiters}
+	return &requestRates{limiters: limiters}
 }
 
-func (rates *tokenRates) allowWrites(token wire.Token, now time.Time, count int) bool {
+func (rates *requestRates) allowRequests(token wire.Token, now time.Time, count int) bool {
 	return token.RateLimit == 0 || rates.getLimiter(token).AllowN(now, count)
 }
 
-// chargeWrites delays the token's later writes. count may exceed the burst.
-func (rates *tokenRates) chargeWrites(token wire.Token, now time.Time, count int) {
+// chargeRequests delays the token's later requests. count may exceed the burst.
+func (rates *requestRates) chargeRequests(token wire.Token, now time.Time, count int) {
 	for burst := int(token.RateLimit); burst > 0 && count > 0; count -= burst {
 		rates.getLimiter(token).ReserveN(now, min(count, burst))
 	}
 }
 
-func (rates *tokenRates) getLimiter(token wire.Token) *rate.Limiter {
+func (rates *requestRates) getLimiter(token wire.Token) *rate.Limiter {
 	key := tokenRate{hash: token.Hash, limit: token.RateLimit}
 	limiter, isCached := rates.limiters.Get(key)
 	if !isCached {
@@ -53,6 +53,6 @@ func (rates *tokenRates) getLimiter(token wire.Token) *rate.Limiter {
 	return limiter
 }
 
-func newRateLimitProblem(token wire.Token) *publicapi.Problem {
-	return publicapi.ErrRateLimited.WithDetail("the limit is %d writes per second on each node", token.RateLimit)
+func newRequestRateProblem(token wire.Token) *publicapi.Problem {
+	return publicapi.ErrRateLimited.WithDetail("the limit is %d bulk requests per second on each node", token.RateLimit)
 }

@@ -1,0 +1,55 @@
+package integration
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// measureWrites writes new keys at each of slots until writeCount are saved, and returns the duration.
+func (c *testCluster) measureWrites(token string, writeCount int, slots ...int) time.Duration {
+	var savedCount atomic.Int64
+	var writers sync.WaitGroup
+	startedAt := time.Now()
+	for _, slot := range slots {
+		writers.Go(func() {
+			for index := 0; savedCount.Load() < int64(writeCount) && time.Since(startedAt) < testTimeout; index++ {
+				url := fmt.Sprintf("%s/v1/kv/%d/%d/%d", c.getURL(slot), startedAt.UnixNano(), slot, index)
+				if status, _ := sendRequest(http.MethodPut, url, token, "v"); status == http.StatusOK {
+					savedCount.Add(1)
+				} else {
+					time.Sleep(20 * time.Millisecond)
+				}
+			}
+		})
+	}
+	if writers.Wait(); savedCount.Load() < int64(writeCount) {
+		c.t.Fatalf("saved %d writes in %v, expected %d", savedCount.Load(), testTimeout, writeCount)
+	}
+	return time.Since(startedAt)
+}
+
+func TestRateLimitCoversTheWholeCluster(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	token := c.runCommand("token create --role write --rate-limit 5")
+	// The first bucket is full, and so is the next one if the keepers change meanwhile.
+	const writeCount, minDuration = 35, 3 * time.Second
+	if duration := c.measureWrites(token, writeCount, 0, 1, 2, 3, 4); duration < minDuration {
+		t.Errorf("%d writes at 5 nodes took %v, expected at least %v", writeCount, duration, minDuration)
+	}
+	var lines strings.Builder
+	for index := range writeCount {
+		fmt.Fprintf(&lines, `{"key": "imported/%d", "value": "v"}`+"\n", index)
+	}
+	startedAt := time.Now()
+	c.startDataCommand(token, "import "+c.writeFile("keys.jsonl", lines.String())).requireExit(t, 0, "")
+	if duration := time.Since(startedAt); duration < minDuration {
+		t.Errorf("the import of %d keys took %v, expected at least %v", writeCount, duration, minDuration)
+	}
+	requireValue(t, c.getURL(1), fmt.Sprint("imported/", writeCount-1), "v")
+}
