@@ -1,37 +1,14 @@
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
-import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
-import { launch, type Browser, type LaunchOptions, type Page } from "puppeteer-core";
+import type { Browser, Page } from "puppeteer-core";
+import { BROWSER_NAMES, launchBrowser, startPageServer, type BrowserName } from "./support/browser.js";
 import { contractChecks } from "./support/contract.js";
 import { startTLSCluster } from "./support/dev-cluster.js";
 import { startHTTPServer, startResettingNode } from "./support/http-server.js";
-import { packageDirectory, runProgram } from "./support/programs.js";
 
 // The page defines these globals.
 declare const shiftkv: typeof import("@jorvik-press/shiftkv");
 declare const contract: typeof import("./support/contract.js");
-
-const PAGE = `<!doctype html>
-<script type="importmap">{"imports": {"@jorvik-press/shiftkv": "/dist/index.js"}}</script>
-<script type="module">
-  import * as shiftkv from "@jorvik-press/shiftkv";
-  import * as contract from "/build/test/support/contract.js";
-  Object.assign(globalThis, { shiftkv, contract });
-</script>`;
-
-function startPageServer() {
-  return startHTTPServer(({ url = "/" }, response) => {
-    if (!/^[\w/-]+\.js$/.test(url)) {
-      response.writeHead(200, { "Content-Type": "text/html" }).end(PAGE);
-      return;
-    }
-    readFile(join(packageDirectory, url)).then(
-      (content) => response.writeHead(200, { "Content-Type": "text/javascript" }).end(content),
-      () => response.writeHead(404).end(),
-    );
-  });
-}
 
 let cluster: Awaited<ReturnType<typeof startTLSCluster>>;
 
@@ -41,21 +18,16 @@ describe("over https, with 2 of 20 nodes unresponsive", () => {
     cluster.processes.slice(0, 2).forEach((child) => child.kill("SIGSTOP"));
   });
   after(() => cluster?.stop());
-  describe("Chromium", () => defineBrowserTests("chromium", { args: ["--disable-quic", "--no-sandbox"] }));
-  describe("Firefox", () => defineBrowserTests("firefox-esr", { browser: "firefox" }));
+  BROWSER_NAMES.forEach((name) => describe(name, () => defineBrowserTests(name)));
 });
 
-function defineBrowserTests(program: string, options: LaunchOptions): void {
+function defineBrowserTests(browserName: BrowserName): void {
   let pageServer: Awaited<ReturnType<typeof startPageServer>> | undefined;
   let browser: Browser | undefined;
   let page: Page;
   before(async () => {
     pageServer = await startPageServer();
-    browser = await launch({
-      ...options,
-      executablePath: await runProgram("which", [program]),
-      acceptInsecureCerts: true,
-    });
+    browser = await launchBrowser(browserName);
     page = await browser.newPage();
     await page.goto(pageServer.url);
   });

@@ -1,5 +1,13 @@
 // The checks that run unchanged in Node.js and in a browser, so this module imports nothing from Node.js.
-import { Client, createWriteId, MAX_VALUE_SIZE, WriteError, type ClientConfig } from "@jorvik-press/shiftkv";
+import {
+  Client,
+  createWriteId,
+  MAX_VALUE_SIZE,
+  WriteError,
+  type ClientConfig,
+  type Item,
+  type Update,
+} from "@jorvik-press/shiftkv";
 import {
   addSigningKey,
   formatIndexKey,
@@ -37,7 +45,51 @@ async function registerNewsroom(client: Client, newsroom: string): Promise<Crypt
 
 const encodeText = (text: string) => new TextEncoder().encode(text);
 
+/** Applies updates to `state`, until one is current and `isExpected`. */
+export async function waitForState<Key extends string | Uint8Array>(
+  updates: AsyncIterator<Update<Key>>,
+  state: Map<Key, Item | undefined>,
+  isExpected: () => boolean,
+): Promise<void> {
+  for (let update: Update<Key> | undefined; update?.status !== "current" || !isExpected();) {
+    update = (await updates.next()).value as Update<Key>;
+    update.changes.forEach(({ key, item }) => state.set(key, item));
+  }
+}
+
+export const WATCH_CHECK_NAME = "a watch follows 40 keys through deletion, re-creation and a change of the key set";
+
 export const contractChecks: Record<string, (client: Client) => Promise<void>> = {
+  async [WATCH_CHECK_NAME](client) {
+    const prefix = `watch/${Math.random()}/`;
+    const [binaryKey, textKey] = [Uint8Array.of(...encodeText(prefix), 255, 0), `${prefix}a b+c&d=é\n`];
+    const keys = [binaryKey, ...Array.from({ length: 38 }, (_, index) => prefix + index), textKey];
+    const { version } = await client.put(textKey, "known");
+    const watch = client.watch(keys, {
+      knownVersions: keys.map((key) => (key === textKey ? version : undefined)),
+      signal: AbortSignal.timeout(60_000),
+    });
+    const [updates, state] = [watch[Symbol.asyncIterator](), new Map<string | Uint8Array, Item | undefined>()];
+    await waitForState(updates, state, () => true);
+    assertEqual([state.size, state.has(textKey)], [39, false]);
+    for (const [key, value] of [
+      [textKey, encodeText("1\n\ndata: 2")],
+      [binaryKey, new Uint8Array(MAX_VALUE_SIZE).fill(255)],
+      [textKey, undefined],
+      [textKey, new Uint8Array()],
+    ] as const) {
+      const { version } = await (value ? client.put(key, value) : client.delete(key));
+      await waitForState(updates, state, () => state.get(key)?.version === (value && version));
+      assertEqual(state.get(key), value && { value, version });
+    }
+    const added = await client.put(`${prefix}added`, "value");
+    watch.setKeys([textKey, `${prefix}added`]);
+    state.clear();
+    await waitForState(updates, state, () => true);
+    assertEqual([...state], [[`${prefix}added`, { value: encodeText("value"), version: added.version }]]);
+    watch.close();
+  },
+
   async "keys that a URL parser would alter stay distinct"(client) {
     const keys = [
       ".",

@@ -37,7 +37,7 @@ export async function startDevCluster(nodeCount: number) {
     }
     await setTimeout(50);
   }
-  const { token, nodes }: { token: string; nodes: { url: string; command: string[] }[] } = JSON.parse(
+  const { token, nodes }: { token: string; nodes: { url: string; pid: number; command: string[] }[] } = JSON.parse(
     await readFile(clusterFile, "utf8"),
   );
   const stopNodes = async () => {
@@ -52,6 +52,7 @@ export async function startDevCluster(nodeCount: number) {
     token,
     nodes,
     endpoints: nodes.map((node) => node.url),
+    processIds: new Map(nodes.map(({ url, pid }) => [url, pid])),
     async stop() {
       await stopNodes();
       await rm(directory, { recursive: true });
@@ -89,7 +90,8 @@ export async function startTLSCluster(nodeCount: number) {
       .then(() => runProgram(executable, ["endpoints", "export", ...flags]))
       .catch(() => "");
     if (list && !list.includes("http:")) {
-      return { endpoints: JSON.parse(list) as EndpointList, token, processes, stop };
+      const processIds = new Map(urls.split(",").map((url, index) => [url, processes[index]!.pid!]));
+      return { endpoints: JSON.parse(list) as EndpointList, token, processes, processIds, stop };
     }
   }
   await stop();
@@ -97,7 +99,7 @@ export async function startTLSCluster(nodeCount: number) {
 }
 
 /** Returns the first of `portCount` consecutive free ports, which lie below the ephemeral range. */
-async function findFreePorts(portCount: number): Promise<number> {
+export async function findFreePorts(portCount: number): Promise<number> {
   for (;;) {
     const basePort = randomInt(26_200, 26_900);
     const results = await Promise.all(Array.from({ length: portCount }, (_, offset) => isPortFree(basePort + offset)));
