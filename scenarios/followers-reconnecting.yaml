@@ -1,6 +1,6 @@
 # As followers.yaml, but half of the followers lose their connections at once, in the middle of the attack.
 nodes: 128
-duration: 120s
+duration: 60s
 
 keys:
   count: 100000
@@ -12,7 +12,7 @@ workload:
 followers:
   per_node: 490
   hot_share: 0.5
-  reconnections: [{start: 60s, share: 0.5}]
+  reconnections: [{start: 30s, share: 0.5}]
 
 attacks:
   - {mode: block, target: hottest, share: 0.1}

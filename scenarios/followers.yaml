@@ -1,7 +1,7 @@
 # An election night's followers under the attack of insider.yaml: 490 for each node, with five keys each, and half of
 # them on one key that changes every second. It needs about 8 GiB for the followers.
 nodes: 128
-duration: 120s
+duration: 60s
 
 keys:
   count: 100000
