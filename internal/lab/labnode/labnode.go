@@ -77,7 +77,9 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	go func() { failures <- server.Wait(stopContext) }()
-	go func() { failures <- writeSamples(ctx, server, options.SamplePath) }()
+	go func() {
+		failures <- writeSamples(ctx, server, newHeapLogger(logger, nodeConfig.MemoryLimit), options.SamplePath)
+	}()
 	go func() { failures <- handleSignals(signals, server, options.ProfilePath) }()
 	return <-failures
 }
@@ -130,13 +132,14 @@ func handleSignals(signals <-chan os.Signal, server *node.Node, profilePath stri
 }
 
 // writeSamples appends a sample at each whole second of the wall clock, so all nodes sample together.
-func writeSamples(ctx context.Context, server *node.Node, path string) error {
+func writeSamples(ctx context.Context, server *node.Node, heap *heapLogger, path string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
 	incarnation := uint64(time.Now().UnixMicro())
 	for err == nil && timing.SleepUntil(ctx, time.Now().Truncate(time.Second).Add(time.Second)) {
+		heap.checkHeap()
 		var sample recording.Sample
 		if sample, err = takeSample(ctx, server); err == nil {
 			sample.Incarnation = incarnation
