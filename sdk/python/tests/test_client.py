@@ -292,3 +292,24 @@ class ArgumentTest(ClusterTestCase):
             self.assertRaises(ValueError, client.put, "k", "", **options)
         self.assertRaises(TypeError, client.put, "k", 7)
         self.assertEqual(exchanges, [])
+
+
+class WatchTest(ClusterTestCase):
+    def test_follows_keys_past_paused_nodes(self):
+        keys, state = [b"\xff" + self.key.encode(), *(f"{self.key}/{index}" for index in range(40))], {}
+        watch = self.enterContext(self.client.watch(keys))
+        watchdog = threading.Timer(60, watch.close)
+        watchdog.start()
+        self.addCleanup(watchdog.cancel)
+
+        def wait_for_item(key, expected):
+            while watch.get_status() != "current" or key not in state or state[key] != expected:
+                state.update(next(watch).changes)
+
+        wait_for_item(keys[0], None)
+        self.assertEqual(state, dict.fromkeys(keys))
+        for node_index, value in enumerate([b"\x00\xff" * (1 << 19), b"", b"text"]):
+            with cluster.pause_node(node_index):
+                wait_for_item(keys[0], Item(value, self.client.put(keys[0], value)))
+        self.client.delete(keys[0])
+        wait_for_item(keys[0], None)
