@@ -16,7 +16,7 @@ func TestGetManyRetriesOnlyTheKeysWithoutResult(t *testing.T) {
 			return func(writer http.ResponseWriter, httpRequest *http.Request) {
 				var response publicapi.BatchResponse
 				for _, key := range httpRequest.URL.Query()["key"] {
-					result := publicapi.BatchResult{Status: http.StatusOK, Version: 7, ValueText: &key}
+					result := publicapi.BatchResult{Status: http.StatusOK, Version: 7, JSONValue: publicapi.JSONValue{ValueText: &key}}
 					if key == "lost" || key == "late" && request.index == 0 {
 						result = publicapi.BatchResult{Status: http.StatusServiceUnavailable, Problem: publicapi.ErrUnavailable.Type}
 					} else if key == "prompt" && request.index > 0 {

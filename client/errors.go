@@ -27,6 +27,10 @@ var (
 	ErrWriteCancelled error = publicapi.ErrWriteCancelled
 	// ErrTooManyImports means that the token cannot start another import until one of its open ones ends.
 	ErrTooManyImports error = publicapi.ErrTooManyImports
+	// ErrCursorExpired means that the change feed lacks a change after the cursor. Start again with a new cursor.
+	ErrCursorExpired error = publicapi.ErrCursorExpired
+	// ErrInvalidCursor means that the cursor is damaged, or is that of another cluster or of other prefixes.
+	ErrInvalidCursor error = publicapi.ErrInvalidCursor
 	// ErrWriteIDReused means that the write ID was used for a different request on the same key.
 	ErrWriteIDReused error = publicapi.ErrWriteIDReused
 	// ErrWriteIDExpired means that the write can no longer take effect. Whether it once did is not known.

@@ -103,7 +103,7 @@ func TestFirstConnectionFailureIsReplacedAfterAnOutage(t *testing.T) {
 func encodeBatchResponse(request *http.Request, value string) []byte {
 	var response publicapi.BatchResponse
 	for _, key := range request.URL.Query()["key"] {
-		result := publicapi.BatchResult{JSONKey: publicapi.NewJSONKey(key), Status: http.StatusOK, Version: 7, ValueText: &value}
+		result := publicapi.BatchResult{JSONKey: publicapi.NewJSONKey(key), Status: http.StatusOK, Version: 7, JSONValue: publicapi.JSONValue{ValueText: &value}}
 		if key == "lost" {
 			result.Status, result.Problem = http.StatusServiceUnavailable, publicapi.ErrUnavailable.Type
 		}

@@ -285,6 +285,31 @@ paths:
         "431": {$ref: "#/components/responses/HeaderTooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/changes:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+    post:
+      operationId: readChanges
+      summary: Read the change feed from a cursor
+      description: Needs the write, backup or admin role. It changes nothing, so it may be repeated.
+      security: [token: []]
+      parameters:
+        - {$ref: "#/components/parameters/Size"}
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/ChangesRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Changes"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "410": {$ref: "#/components/responses/CursorExpired"}
+        "413": {$ref: "#/components/responses/BodyTooLarge"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
   /v1/endpoints:
     parameters:
       - {$ref: "#/components/parameters/ClusterID"}
@@ -727,6 +752,10 @@ components:
       description: One page, which may be short or empty before the end.
       headers: *bodyHeaders
       content: {application/json: {schema: {$ref: "#/components/schemas/Keys"}}}
+    Changes:
+      description: The next changes, and the cursor after them.
+      headers: *bodyHeaders
+      content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
     Shards:
       description: A key's shard is XXH64(key) mod shard_count + 1.
       headers: *bodyHeaders
@@ -834,6 +863,10 @@ components:
       description: The write ID is too old. Read the key.
       headers: *problemHeaders
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    CursorExpired:
+      description: The feed lacks a change after the cursor. Start with a new one.
+      headers: *problemHeaders
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     LengthRequired:
       description: The body has neither Content-Length nor Shiftkv-Size.
       headers: *problemHeaders
@@ -921,6 +954,7 @@ components:
         - urn:shiftkv:problem:invalid-key
         - urn:shiftkv:problem:invalid-precondition
         - urn:shiftkv:problem:invalid-write-id
+        - urn:shiftkv:problem:invalid-cursor
         - urn:shiftkv:problem:unauthenticated
         - urn:shiftkv:problem:forbidden
         - urn:shiftkv:problem:plaintext-token
@@ -930,6 +964,7 @@ components:
         - urn:shiftkv:problem:request-timeout
         - urn:shiftkv:problem:write-cancelled
         - urn:shiftkv:problem:write-id-expired
+        - urn:shiftkv:problem:cursor-expired
         - urn:shiftkv:problem:length-required
         - urn:shiftkv:problem:precondition-failed
         - urn:shiftkv:problem:body-too-large
@@ -1002,6 +1037,38 @@ components:
       properties:
         keys: {type: array, items: {$ref: "#/components/schemas/ListedKey"}}
         next_after: {$ref: "#/components/schemas/Key"}
+    ChangesRequest:
+      type: object
+      properties:
+        cursor: {type: string, description: "The cursor of the previous response. Without it, the feed starts with the current keys."}
+        skip_current_keys: {type: boolean, description: "A new cursor starts with the next change."}
+        prefix: {type: string, description: "The same in each request of a cursor."}
+        prefix_base64: {type: string, format: byte}
+        include_overwritten: {type: boolean, description: "Adds the writes that their own commit overwrote."}
+        max_bytes: {type: integer, minimum: 0, maximum: 4194304, description: "The approximate limit on keys and values. The default is 1 MiB."}
+    Changes:
+      type: object
+      required: [changes, cursor, is_caught_up]
+      properties:
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        cursor: {type: string}
+        is_caught_up: {type: boolean}
+        complete_until: {type: string, format: date-time}
+        unavailable_shards: {type: array, items: {type: integer}}
+    Change:
+      type: object
+      required: [version, deleted]
+      properties:
+        key: {type: string}
+        key_base64: {type: string, format: byte}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+        version: {$ref: "#/components/schemas/Version"}
+        token_id: {type: string}
+        time: {type: string, format: date-time}
+        deleted: {type: boolean}
+        current: {type: boolean, description: "The key existed at the start of the cursor. It has no token_id and no time."}
+        overwritten: {type: boolean, description: "A later write of the same commit replaced it. It has no value."}
     ListedKey:
       type: object
       required: [version, size]

@@ -28,7 +28,7 @@ const (
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newGetCommand(), newWatchCommand(), newPutCommand(), newDeleteCommand(), newResolveCommand(), newStatusCommand(),
-		newListCommand(), newImportCommand(), newExportCommand(), newBackupCommand(), newPlanCommand(), newEndpointsCommand(),
+		newListCommand(), newImportCommand(), newExportCommand(), newChangesCommand(), newBackupCommand(), newPlanCommand(), newEndpointsCommand(),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -33,6 +34,29 @@ func Write(output *bytes.Buffer, entry entrycodec.Entry) error {
 	var line document
 	line.Key, line.KeyBase64 = encodeField([]byte(entry.Key))
 	line.Value, line.ValueBase64 = encodeField(entry.Value)
+	if err := json.MarshalWrite(output, &line); err != nil {
+		return err
+	}
+	return output.WriteByte('\n')
+}
+
+// ChangeMetadata is what a line of "shiftkv changes" has beyond one of an export.
+type ChangeMetadata struct {
+	Version   uint64    `json:"version,string"`
+	TokenID   string    `json:"token_id,omitzero"`
+	Time      time.Time `json:"time,omitzero"`
+	IsDeleted bool      `json:"deleted"`
+}
+
+// WriteChange is Write with metadata. The line of a deletion has no value, so an import rejects it.
+func WriteChange(output *bytes.Buffer, entry entrycodec.Entry, metadata ChangeMetadata) error {
+	line := struct {
+		document
+		ChangeMetadata
+	}{ChangeMetadata: metadata}
+	if line.Key, line.KeyBase64 = encodeField([]byte(entry.Key)); !metadata.IsDeleted {
+		line.Value, line.ValueBase64 = encodeField(entry.Value)
+	}
 	if err := json.MarshalWrite(output, &line); err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ func AddCommands(root *cobra.Command) {
 		case "backup":
 			parent.AddCommand(newBackupSalvageCommand())
 		case "cluster":
-			parent.AddCommand(newClusterExportCommand(), newSetFaultsCommand(), newAcknowledgeDivergenceCommand())
+			parent.AddCommand(newClusterExportCommand(), newSetFaultsCommand(), newFeedRetentionCommand(), newAcknowledgeDivergenceCommand())
 		}
 	}
 }

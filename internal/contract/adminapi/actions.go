@@ -201,6 +201,8 @@ type MaintenanceRequest struct {
 	// BlockedPercent and HasZoneLoss, unless nil, replace that part of Settings.Faults. A change rotates every group.
 	BlockedPercent *int  `json:"blocked_percent,omitempty"`
 	HasZoneLoss    *bool `json:"zone_loss,omitempty"`
+	// FeedRetentionSeconds, unless nil, sets how long the change feed keeps a change.
+	FeedRetentionSeconds *float64 `json:"feed_retention_seconds,omitempty"`
 }
 
 // SetsFaults reports whether the request names a part of Settings.Faults.
@@ -212,6 +214,7 @@ func (request MaintenanceRequest) SetsFaults() bool {
 type Settings struct {
 	EpochSeconds            float64   `json:"epoch_seconds"`
 	RelocationPeriodSeconds float64   `json:"relocation_period_seconds"`
+	FeedRetentionSeconds    float64   `json:"feed_retention_seconds"`
 	IsRelocationPaused      bool      `json:"is_relocation_paused"`
 	RotateBefore            time.Time `json:"rotate_before,omitzero"`
 	RelocateBefore          time.Time `json:"relocate_before,omitzero"`

@@ -28,29 +28,34 @@ type BatchResult struct {
 	Status int `json:"status"`
 	// Version is set for the statuses 200 and 304.
 	Version uint64 `json:"version,string,omitzero"`
-	// Exactly one of ValueText and ValueBase64 is set for the status 200.
-	ValueText   *string `json:"value,omitzero"`
-	ValueBase64 []byte  `json:"value_base64,omitzero"`
+	// JSONValue is set for the status 200.
+	JSONValue
 	// Problem is the type of the problem, for a status of 400 or more.
 	Problem string `json:"problem,omitzero"`
 }
 
+// JSONValue is a value in a JSON document. At most one field is set.
+type JSONValue struct {
+	ValueText   *string `json:"value,omitzero"`
+	ValueBase64 []byte  `json:"value_base64,omitzero"`
+}
+
 // SetValue uses base64 for a value that is not UTF-8, or has a control character that JSON expands to six bytes.
-func (result *BatchResult) SetValue(value []byte) {
+func (field *JSONValue) SetValue(value []byte) {
 	isExpanded := func(character rune) bool {
 		return character < ' ' && character != '\t' && character != '\n' && character != '\r'
 	}
 	if utf8.Valid(value) && !bytes.ContainsFunc(value, isExpanded) {
-		result.ValueText = new(string(value))
+		field.ValueText = new(string(value))
 	} else {
-		result.ValueBase64 = value
+		field.ValueBase64 = value
 	}
 }
 
 // GetValue returns the value in either form.
-func (result *BatchResult) GetValue() []byte {
-	if result.ValueText != nil {
-		return []byte(*result.ValueText)
+func (field *JSONValue) GetValue() []byte {
+	if field.ValueText != nil {
+		return []byte(*field.ValueText)
 	}
-	return result.ValueBase64
+	return field.ValueBase64
 }

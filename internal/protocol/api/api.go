@@ -45,6 +45,8 @@ type Operations interface {
 	TakePermits(request PermitRequest, done func(int, error))
 	// Scan returns one shard's next keys in order. Each key is at least as new as the start of the call.
 	Scan(request ScanRequest, done func(ScanResult, error))
+	// ReadChanges continues each cursor of the change feed, and returns the results in their order. The caller authorizes it.
+	ReadChanges(request ChangesRequest, done func([]ShardChanges, error))
 	// Import stores many keys by rewriting whole pages. After an error, any subset may have been stored.
 	Import(request ImportRequest, done func(ImportResult, error))
 	// UpdateImportRun starts, continues or ends the run that an Import names. The caller authorizes it.

@@ -33,12 +33,11 @@ func (m *Maintainer) DeleteSuperseded(shard wire.ShardID, objects ...*wire.Refer
 }
 
 func (m *Maintainer) deleteSupersededThrough(collector wire.NodeID, shard wire.ShardID, objects []*wire.Reference) {
-	descriptor := m.directory.GetDescriptor(shard)
-	if !m.hasCriticalZone(descriptor) {
+	if !m.directory.HasCriticalZone(shard) {
 		m.objects.DeleteThrough(collector, shard, objects)
 		return
 	}
-	queue := m.openDeletionQueue(shard, descriptor.Group.Epoch.GetGeneration())
+	queue := m.openDeletionQueue(shard, m.directory.GetDescriptor(shard).Group.Epoch.GetGeneration())
 	objects = objects[:min(len(objects), max(0, maxUnconfirmedDeletions-m.unconfirmedDeletionCount))]
 	for _, object := range objects {
 		queue.objects = append(queue.objects, new(*object))
@@ -55,14 +54,6 @@ func (m *Maintainer) openDeletionQueue(shard wire.ShardID, generation wire.Gener
 		m.scheduleConfirmation(queue, 0)
 	}
 	return queue
-}
-
-func (m *Maintainer) hasCriticalZone(descriptor *wire.Descriptor) bool {
-	roster, memberZones := m.directory.Catalog.Roster, make([]string, len(descriptor.Members))
-	for member, node := range descriptor.GetNodes() {
-		memberZones[member] = roster.GetZone(node)
-	}
-	return len(roster.Zones.ListCriticalZones(memberZones)) > 0
 }
 
 // scheduleConfirmation commits an entry after those that superseded queue.objects, and deletes them once it has its result.

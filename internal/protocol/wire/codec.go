@@ -126,6 +126,7 @@ var messageTypes = []Value{
 	new(SpaceRequest), new(SpaceReply),
 	new(PollRequest), new(PollResults), new(ChangedKeysRequest), new(ChangedKeys),
 	new(PermitRequest), new(PermitGrant),
+	new(ChangesRequest), new(ChangesReply),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

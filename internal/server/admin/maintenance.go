@@ -34,7 +34,8 @@ func describeSettings(settings wire.Settings) adminapi.Settings {
 	}
 	return adminapi.Settings{
 		EpochSeconds: settings.EpochDuration.Seconds(), RelocationPeriodSeconds: settings.RelocationPeriod.Seconds(),
-		IsRelocationPaused: settings.IsRelocationPaused, RotateBefore: convertTimestamp(settings.RotateBefore),
+		FeedRetentionSeconds: settings.GetFeedRetention().Seconds(),
+		IsRelocationPaused:   settings.IsRelocationPaused, RotateBefore: convertTimestamp(settings.RotateBefore),
 		RelocateBefore: convertTimestamp(settings.RelocateBefore), RelocatePrefix: settings.RelocatePrefix, Faults: placement.GetFaults(settings),
 		RotationVersion: settings.RotationVersion, RelocationVersion: settings.RelocationVersion,
 		RelayoutVersion: settings.RelayoutVersion, RelayoutCutoff: convertTimestamp(settings.RelayoutCutoff), EarlierCutoffs: earlierCutoffs,
@@ -71,6 +72,9 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 	if err := CheckMaintenancePrefixes(request); err != nil {
 		return adminapi.Settings{}, publicapi.ErrMalformedRequest.WithDetail("%v", err)
 	}
+	if seconds := request.FeedRetentionSeconds; seconds != nil && (*seconds < wire.MinFeedRetention.Seconds() || *seconds > wire.MaxFeedRetention.Seconds()) {
+		return adminapi.Settings{}, publicapi.ErrMalformedRequest.WithDetail("the retention is %g s, expected %v to %v", *seconds, wire.MinFeedRetention, wire.MaxFeedRetention)
+	}
 	var settings wire.Settings
 	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
 		if settings = catalog.Settings; request.SetsFaults() {
@@ -90,6 +94,9 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 		}
 		if request.Pause != nil {
 			settings.IsRelocationPaused = *request.Pause
+		}
+		if seconds := request.FeedRetentionSeconds; seconds != nil {
+			settings.FeedRetention = time.Duration(*seconds * float64(time.Second))
 		}
 		if settings != catalog.Settings {
 			update.Settings = new(settings)

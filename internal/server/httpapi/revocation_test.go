@@ -43,6 +43,7 @@ var publicTokenRoutes = []tokenRoute{
 	{method: "GET", target: "/v1/keys", source: api.SourceAnyShard},
 	{method: "GET", target: "/v1/shards/scan?shard=1", source: api.SourceAnyShard},
 	{method: "GET", target: "/v1/shards/version?shard=1", source: api.SourceAnyShard},
+	{method: "POST", target: "/v1/changes", source: api.SourceAnyShard},
 	{method: "POST", target: "/v1/import", source: api.SourceAnyShard},
 	{method: "GET", target: "/v1/shards/run?shards=1&run=" + publicapi.NewWriteID().String(), source: api.SourceAnyShard},
 	{method: "POST", target: "/v1/shards/run?shards=1&action=abort&run=" + publicapi.NewWriteID().String(), source: api.SourceAnyShard},

@@ -36,7 +36,9 @@ type Backend struct {
 	OnRead  func(api.ReadRequest, func(api.ReadResult, error))
 	OnWrite func(api.WriteRequest, func(api.WriteResult, error))
 	OnWatch func(api.WatchRequest) (stop func(), err error)
-	Status  api.NodeStatus
+	// OnReadChanges, unless nil, answers each cursor of ReadChanges.
+	OnReadChanges func(api.ChangesRequest, wire.ShardCursor) api.ShardChanges
+	Status        api.NodeStatus
 	// OnUnknownToken, unless nil, replaces the lookup of a token that the backend does not know.
 	OnUnknownToken func(done func(wire.Token, error))
 	// FreeReadSlotCount is the result of CountFreeReadSlots.

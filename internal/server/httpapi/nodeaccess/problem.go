@@ -38,6 +38,8 @@ func GetProblem(err error) *publicapi.Problem {
 		return publicapi.ErrImportEnded.WithDetail("%v", err)
 	case errors.Is(err, api.ErrImportLimit):
 		return publicapi.ErrTooManyImports.WithDetail(`"shiftkv import status" lists them, and "shiftkv import abort" ends one`)
+	case errors.Is(err, api.ErrCursorExpired):
+		return publicapi.ErrCursorExpired.WithDetail("%v", err)
 	case errors.Is(err, api.ErrRestoreEnded):
 		return publicapi.ErrPreconditionFailed.WithDetail("%v", api.ErrRestoreEnded)
 	default:

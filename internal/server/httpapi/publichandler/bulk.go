@@ -31,6 +31,7 @@ type bulkRoute struct {
 var bulkRoutes = map[string]map[string]bulkRoute{
 	publicapi.ShardsPath:  {http.MethodGet: {"other", listRoles, nil, (*Handler).serveShards}},
 	publicapi.KeysPath:    {http.MethodGet: {"list", listRoles, []string{"prefix", "after", "limit"}, (*Handler).serveKeys}},
+	publicapi.ChangesPath: {http.MethodPost: {"changes", listRoles, nil, (*Handler).serveChanges}},
 	publicapi.ScanPath:    {http.MethodGet: {"scan", listRoles, []string{"shard", "prefix", "start", "limit", "values", "restore"}, (*Handler).serveScan}},
 	publicapi.VersionPath: {http.MethodGet: {"scan", listRoles, []string{"shard"}, (*Handler).serveVersion}},
 	publicapi.ImportPath:  {http.MethodPost: {"import", wire.RoleWrite, []string{"if_absent", "max_version", "id", "cancel", "key", "restore", "delete", "run", "fence"}, (*Handler).serveImport}},

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/apitest"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/fakebackend"
 )
@@ -43,6 +44,8 @@ func newExampleRequest(t *testing.T, method, path string) *exampleRequest {
 	case method != http.MethodPost:
 	case path == publicapi.ResolvePath:
 		request.body = `{"key": "newsroom/a", "write_id": "` + id + `"}`
+	case path == publicapi.ChangesPath:
+		request.body = `{"prefix": "newsroom/"}`
 	case path == publicapi.ImportPath:
 		request.body, request.headers["Content-Type"] = "value", publicapi.EntriesContentType
 	case path == publicapi.RunPath:
@@ -152,6 +155,11 @@ var requestFaults = []requestFault{
 		request.headers[publicapi.AttemptHeader] = "hedge"
 		request.ConfigureBackend(func() { request.Backend.IsCongested = true })
 	},
+	changeBackend(func(backend *fakebackend.Backend) {
+		backend.OnReadChanges = func(api.ChangesRequest, wire.ShardCursor) api.ShardChanges {
+			return api.ShardChanges{Err: api.ErrCursorTooOld}
+		}
+	}),
 	probePendingUpload,
 	func(request *exampleRequest) { request.isChunked = request.body != "" },
 	func(request *exampleRequest) { // The token's rate limit is 2 writes a second.

@@ -1,0 +1,353 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// A request reads shardParallelism shards at a time, and shares valueParallelism gets between them.
+	shardParallelism = 32
+	valueParallelism = 64
+	// memberTimeout is short, because the other shards of a request wait for one that is down.
+	memberTimeout = 2 * time.Second
+	// requestTimeout ends the gets of a request. It then returns the changes that it has.
+	requestTimeout = 6 * time.Second
+	// minShardSize is the least share of a shard in api.ChangesRequest.MaxSize.
+	minShardSize = 4 << 10
+	// maxExcessSize bounds the changes of one request that each exceed the whole share of their shard.
+	maxExcessSize = 2 * wire.MaxValueSize
+	// changeOverhead is the size by which a change counts without its key and value.
+	changeOverhead = 128
+)
+
+// Reader answers the consumers of the change feed. It keeps nothing between two requests, and no write waits for it.
+type Reader struct{ services }
+
+// NewReader returns a reader for any node.
+func NewReader(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, groups *groupclient.Client) *Reader {
+	return &Reader{services{endpoint, shards, objects, groups}}
+}
+
+// requestContext is what the shards of one request share.
+type requestContext struct {
+	services
+	api.ChangesRequest
+	deadline time.Duration
+	// shardSize is each shard's share of MaxSize, and excessSize what remains of maxExcessSize.
+	shardSize, excessSize int
+}
+
+// ReadChanges implements api.Operations.
+func (r *Reader) ReadChanges(request api.ChangesRequest, done func([]api.ShardChanges, error)) {
+	count := len(request.Cursors)
+	shared := &requestContext{
+		services: r.services, ChangesRequest: request, deadline: r.endpoint.Clock.Now() + requestTimeout - request.Origin.Age,
+		shardSize: max(request.MaxSize/max(1, count), minShardSize), excessSize: maxExcessSize,
+	}
+	results := make([]api.ShardChanges, count)
+	// A random order keeps the shards that are down from always exhausting the time of the same others.
+	order := r.endpoint.Random.Perm(count)
+	rpc.RunParallel(count, shardParallelism, func(rank int, done func(error)) {
+		cursor := request.Cursors[order[rank]]
+		read := &shardRead{requestContext: shared, start: cursor, cursor: cursor, remainingSize: shared.shardSize, done: func(result api.ShardChanges) {
+			results[order[rank]] = result
+			done(nil)
+		}}
+		read.requestChanges(true)
+	}, func(error) { done(results, nil) })
+}
+
+// shardRead continues one cursor: it asks a member, loads the segments and the pages, gets the values, and awaits the
+// zone confirmation.
+//
+// A new cursor reads the changes from its start on, and between them the current keys that have not changed since. So
+// it misses no change, and does not expire however long its scan takes. It reads a page only with every change up to
+// the page's view. That decides the one ambiguous case, an import that commits a version from before the start: it
+// is a change for a key that the scan has passed, and otherwise left to the scan.
+//
+// The read that gives a new cursor its position returns no key. A consumer that crashed before it had stored that position
+// would start again at a later one, and keep a key that was deleted in between.
+type shardRead struct {
+	*requestContext
+	start wire.ShardCursor
+	// cursor follows items.
+	cursor        wire.ShardCursor
+	items         []readItem
+	remainingSize int
+	// requestedAt is the cluster time before the barrier, or zero if this node does not know it.
+	requestedAt wire.Timestamp
+	reply       *wire.ChangesReply
+	// err is why the read ended early. The consumer gets it only if the cursor has not moved.
+	err  error
+	done func(api.ShardChanges)
+}
+
+// readItem is a change whose value may still be a reference, with the cursor that would read it next.
+type readItem struct {
+	change       api.Change
+	reference    *wire.Reference
+	cursorBefore wire.ShardCursor
+}
+
+func (r *shardRead) fail(err error) { r.done(api.ShardChanges{Cursor: r.start, Err: err}) }
+
+func (r *shardRead) getOperation() pstore.Operation {
+	operation := r.newOperation(r.start.Shard)
+	operation.Deadline = min(operation.Deadline, r.deadline)
+	return operation
+}
+
+// checkPosition returns nil if the state of reply has every change after position.
+func checkPosition(position wire.ChangePosition, reply *wire.ChangesReply) error {
+	switch {
+	// The barrier covers every change that a consumer has read, so only a state that has lost some is behind it.
+	case position.Generation != reply.Position.Generation || position.Sequence > reply.Position.Sequence:
+		return api.ErrCursorReset
+	case position.Sequence < reply.ExpiredSequence:
+		return api.ErrCursorTooOld
+	}
+	return nil
+}
+
+// requestChanges starts the read. A shard has no position before its first command of format 7, so with mayCommit
+// it commits one.
+func (r *shardRead) requestChanges(mayCommit bool) {
+	if shard := r.start.Shard; shard == wire.SystemShard || !r.directory.HasShard(shard) {
+		r.fail(api.ErrUnknownShard)
+		return
+	}
+	if r.endpoint.HasClusterTime() {
+		r.requestedAt = r.endpoint.GetTimestamp()
+	}
+	r.advanceScan(r.cursor.NextKey)
+	r.groups.CallMember(groupclient.MemberCall{
+		Shard: r.start.Shard, Class: wire.ClassMaintenance, Deadline: min(r.endpoint.Clock.Now()+memberTimeout, r.deadline),
+		BuildRequest: func(group wire.GroupAddress) wire.Value {
+			return &wire.ChangesRequest{
+				Group: group, Position: r.cursor.Position, Prefixes: wire.NewPrefixList(r.Prefixes),
+				NeedsView: r.cursor.IsScanning && r.cursor.Position.Generation != 0, ViewKey: r.cursor.NextKey, MaxSize: uint32(r.shardSize),
+			}
+		},
+		Done: func(body wire.Value) {
+			switch r.reply, _ = body.(*wire.ChangesReply); {
+			case r.reply != nil && r.reply.Position.Generation != 0:
+				r.handleReply()
+			case r.reply != nil && mayCommit:
+				r.commitNoOp(func(error) { r.requestChanges(false) })
+			default:
+				r.fail(api.ErrUnavailable)
+			}
+		},
+	})
+}
+
+func (r *shardRead) handleReply() {
+	isNew := r.cursor.Position == wire.ChangePosition{}
+	if isNew {
+		r.cursor.Position, r.cursor.StartVersion = r.reply.Position, r.reply.Version
+	}
+	if err := checkPosition(r.cursor.Position, r.reply); err != nil {
+		r.fail(err)
+	} else if r.reply.IsRestoring && (isNew || r.cursor.IsScanning) {
+		r.fail(api.ErrRestoring)
+	} else {
+		r.loadSegments(r.reply.Segments)
+	}
+}
+
+func (r *shardRead) loadSegments(segments []wire.Segment) {
+	if len(segments) == 0 {
+		r.addTail()
+		return
+	}
+	r.loadSegment(r.getOperation(), &segments[0], func(changes []wire.Change, err error) {
+		if r.err = err; err == nil && r.addChanges(changes) {
+			r.loadSegments(segments[1:])
+		} else {
+			r.getValues()
+		}
+	})
+}
+
+// loadSegment fails with api.ErrChangeLost or api.ErrUnavailable.
+func (s *services) loadSegment(operation pstore.Operation, segment *wire.Segment, done func([]wire.Change, error)) {
+	s.getObject(operation, &segment.Object, func(data []byte, err error) {
+		if err != nil {
+			done(nil, err)
+		} else if changes, err := index.DecodeSegment(segment, data); err != nil {
+			s.endpoint.Logger.Error("a segment of the change feed is unreadable", "shard", operation.Shard, "error", err)
+			done(nil, api.ErrChangeLost)
+		} else {
+			done(changes, nil)
+		}
+	})
+}
+
+// getObject fails with api.ErrChangeLost or api.ErrUnavailable.
+func (s *services) getObject(operation pstore.Operation, object *wire.Reference, done func([]byte, error)) {
+	s.objects.GetUnlessLost(operation, object, func(data []byte, isLost bool, err error) {
+		if isLost {
+			err = api.ErrChangeLost
+		}
+		done(data, err)
+	})
+}
+
+func (r *shardRead) addTail() {
+	if !r.addChanges(r.reply.Changes) {
+		r.getValues()
+		return
+	}
+	if r.cursor.Position.Sequence = r.reply.LastSequence; r.reply.View == nil {
+		r.getValues()
+		return
+	}
+	r.objects.LoadView(r.getOperation(), r.reply.View, func(records []wire.Record, _ []*wire.Reference, err error) {
+		if r.err = err; err == nil {
+			r.addCurrentKeys(records, r.reply.View.End)
+		}
+		r.getValues()
+	})
+}
+
+// addChanges reports whether the cursor has passed all of changes.
+func (r *shardRead) addChanges(changes []wire.Change) bool {
+	c := &r.cursor
+	for index := range changes {
+		change := &changes[index]
+		if change.Sequence <= c.Position.Sequence {
+			continue
+		}
+		record := &change.Record
+		isLeftToScan := c.IsScanning && record.Version <= c.StartVersion && record.Key >= c.NextKey
+		isSelected := wire.HasAnyPrefix(record.Key, r.Prefixes) && (r.IncludesOverwritten || !change.IsOverwritten) && !isLeftToScan
+		if isSelected && !r.addItem(record, api.Change{IsOverwritten: change.IsOverwritten, Token: change.Token, Time: change.Time}) {
+			return false
+		}
+		// Each later change was accepted after this one.
+		if c.Position.Sequence = change.Sequence; !c.IsScanning {
+			c.CompleteUntil = max(c.CompleteUntil, change.Time)
+		}
+	}
+	return true
+}
+
+// addCurrentKeys takes the live records of a view that ends at end.
+func (r *shardRead) addCurrentKeys(records []wire.Record, end string) {
+	for index := range records {
+		record := &records[index]
+		if record.Key < r.cursor.NextKey || record.Version > r.cursor.StartVersion || !wire.HasAnyPrefix(record.Key, r.Prefixes) {
+			continue
+		}
+		if r.cursor.NextKey = record.Key; !r.addItem(record, api.Change{IsCurrentKey: true}) {
+			return
+		}
+	}
+	if end == "" {
+		r.endScan()
+	} else {
+		r.advanceScan(end)
+	}
+}
+
+// advanceScan moves a scan to the least key from key on that has one of the prefixes.
+func (r *shardRead) advanceScan(key string) {
+	next := slices.IndexFunc(r.Prefixes, func(prefix string) bool { return prefix >= key || wire.HasAnyPrefix(key, []string{prefix}) })
+	if next < 0 || !r.cursor.IsScanning {
+		r.endScan()
+	} else {
+		r.cursor.NextKey = max(key, r.Prefixes[next])
+	}
+}
+
+func (r *shardRead) endScan() { r.cursor.IsScanning, r.cursor.NextKey = false, "" }
+
+// addItem completes change with record, and reports whether it fits.
+func (r *shardRead) addItem(record *wire.Record, change api.Change) bool {
+	size := changeOverhead + len(record.Key) + record.GetValueSize()
+	if size > r.remainingSize {
+		if len(r.items) > 0 || size > r.excessSize {
+			return false
+		}
+		r.excessSize -= size
+	}
+	r.remainingSize -= size
+	change.Key, change.Version, change.Value, change.IsDeleted = record.Key, record.Version, record.Inline, record.IsTombstone
+	r.items = append(r.items, readItem{change, record.Value, r.cursor})
+	return true
+}
+
+// getValues drops the items from the first whose value it cannot get.
+func (r *shardRead) getValues() {
+	items := r.items
+	rpc.RunParallel(len(items), valueParallelism/min(len(r.Cursors), shardParallelism), func(index int, done func(error)) {
+		item := &items[index]
+		if item.reference == nil {
+			done(nil)
+			return
+		}
+		getObject := r.getObject
+		if item.change.IsCurrentKey {
+			// A later view has the value's new reference, if it has moved or has been superseded.
+			getObject = r.objects.Get
+		}
+		getObject(r.getOperation(), item.reference, func(value []byte, err error) {
+			if item.change.Value = value; err != nil && index < len(r.items) {
+				r.items, r.cursor, r.err = items[:index], item.cursorBefore, err
+			}
+			done(err)
+		})
+	}, func(error) { r.confirmChanges() })
+}
+
+// confirmChanges withholds what a reset after the loss of a zone could still undo. The result of a later entry proves
+// that a member outside each critical zone has synced the state of the reply.
+func (r *shardRead) confirmChanges() {
+	hasMoved := len(r.items) > 0 || r.cursor.Position != r.start.Position
+	switch {
+	case r.err != nil && !hasMoved:
+		r.fail(r.err)
+	case hasMoved && r.directory.HasCriticalZone(r.start.Shard):
+		r.commitNoOp(func(err error) {
+			if err != nil || r.directory.GetDescriptor(r.start.Shard).Group.Epoch.GetGeneration() != wire.Epoch(r.reply.Position.Generation).GetGeneration() {
+				r.fail(api.ErrUnavailable)
+			} else {
+				r.finish()
+			}
+		})
+	default:
+		r.finish()
+	}
+}
+
+func (r *shardRead) commitNoOp(done func(error)) {
+	r.groups.Propose(r.start.Shard, wire.ClassMaintenance, wire.Command{Body: &wire.NoOp{}}, r.newOperation(r.start.Shard).Deadline, func(result wire.Result, err error) {
+		if err == nil && result.Status != wire.StatusApplied {
+			err = api.ErrUnavailable
+		}
+		done(err)
+	})
+}
+
+func (r *shardRead) finish() {
+	result := api.ShardChanges{Changes: make([]api.Change, len(r.items)), Cursor: r.cursor}
+	for index := range r.items {
+		result.Changes[index] = r.items[index].change
+	}
+	if !r.cursor.IsScanning {
+		result.Cursor.StartVersion, result.IsCaughtUp = 0, r.cursor.Position == r.reply.Position
+	}
+	if result.IsCaughtUp && r.requestedAt != 0 {
+		result.Cursor.CompleteUntil = r.requestedAt
+	}
+	r.done(result)
+}
