@@ -131,7 +131,7 @@ func (c rankedContent) GetValueSize(position int) int {
 func (c rankedContent) GetValue(position int) []byte { return make([]byte, c.GetValueSize(position)) }
 
 func (c rankedContent) getKeyOfRank(rank int) history.KeyIndex {
-	if rank < denseKeyCount {
+	if rank < denseKeyCount || len(c) <= denseKeyCount {
 		return c[rank%len(c)]
 	}
 	return c[denseKeyCount+rank%(len(c)-denseKeyCount)/sparseStride*sparseStride]

@@ -48,7 +48,8 @@ func passHosts(from, to *Host, packetCount int, delay time.Duration, done func()
 	}
 }
 
-// transmitBetweenHosts charges the queues for a lost message too, unless its sender is blocked: a firewall is behind the queue.
+// transmitBetweenHosts has no shortcut within a host, which a large cluster would rarely take. It charges the queues for a lost
+// message too, unless its sender is blocked: a firewall is behind the queue.
 func (n *Network) transmitBetweenHosts(message Message, sent transmission) {
 	sender, receiver := n.world.machines[message.From], n.world.machines[message.To]
 	if sender.LossRate == 1 {

@@ -146,8 +146,8 @@ func (n *Network) transmit(message Message) {
 		n.held = append(n.held, message)
 	case verdict == Drop || n.blockCounts[link{message.From, message.To}] > 0:
 		n.traceMessage("message blocked", message)
-	case n.world.machines[message.From].Host != n.world.machines[message.To].Host:
-		n.traceMessage("message sent to another host", message)
+	case n.world.machines[message.From].Host != nil:
+		n.traceMessage("message queued at a host", message)
 		n.transmitBetweenHosts(message, outcome)
 	case !outcome.isDelivered:
 		n.traceMessage("message lost", message)
