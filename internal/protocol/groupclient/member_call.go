@@ -71,13 +71,6 @@ func (call *memberCall) fail() {
 }
 
 func (call *memberCall) runRound(round int) {
-	call.startAttempt(round)
-	for attemptCount := 1; call.race.AllowsFurtherAttempt(attemptCount); attemptCount++ {
-		call.startAttempt(round)
-	}
-}
-
-func (call *memberCall) startAttempt(round int) {
 	c := call.client
 	group := c.directory.GetDescriptor(call.Shard).Group
 	if call.SelectRelay != nil {

@@ -42,10 +42,5 @@ func (c *commonDelayEstimator) addSample(peer wire.NodeID, sentAt, sample time.D
 // peers, and zero without congestion. The maximum of a hedging.Latency, which limits the effect of a few slow peers, would
 // otherwise make every request repeat once all peers are slow. See journal/congestion.md.
 func (e *Endpoint) GetBackoff() time.Duration {
-	return min(2*max(0, e.GetCommonQueueDelay()-maxQueueDelay), maxBackoff)
-}
-
-// GetCommonQueueDelay is GetQueueDelay for nearly all peers, which a minority of slow or paused ones does not raise.
-func (e *Endpoint) GetCommonQueueDelay() time.Duration {
-	return e.RoundTrip.commonDelay.roundTrip - e.getUncongestedExcess()
+	return min(2*max(0, e.RoundTrip.commonDelay.roundTrip-e.getUncongestedExcess()-maxQueueDelay), maxBackoff)
 }

@@ -15,13 +15,10 @@ const (
 	repeatsPerCall   = 0.25
 	repeatsPerSecond = 20
 	maxRepeatBalance = 200
-	// A round lasts at least queueDelaysPerRound times the queue delay that is common to the peers, because a hedge would join the same queues.
+	// A round lasts at least queueDelaysPerRound times the current queue delay, because a hedge would join the same queues.
 	queueDelaysPerRound = 8
 	// unbudgetedHedgeDelay separates the rounds of a race that the budget does not pay for.
 	unbudgetedHedgeDelay = 400 * time.Millisecond
-	// See Race.AllowsFurtherAttempt.
-	wideningInterval = 250 * time.Millisecond
-	maxRoundWidth    = 3
 )
 
 var schedule = hedging.Schedule{EarlyRoundCount: 2, Growth: 1.5, MaxDelay: 250 * time.Millisecond}
@@ -122,7 +119,7 @@ func (r *Race) startHedge() {
 	} else if !r.allowsRepeat() {
 		minDuration = unbudgetedHedgeDelay
 	} else if r.Latency != nil {
-		minDuration = min(queueDelaysPerRound*min(r.endpoint.GetQueueDelay(), r.endpoint.GetCommonQueueDelay()), unbudgetedHedgeDelay)
+		minDuration = min(queueDelaysPerRound*r.endpoint.GetQueueDelay(), unbudgetedHedgeDelay)
 	}
 	clock := r.endpoint.Clock
 	if wait := min(r.distantReplyAt, r.Deadline) - clock.Now(); wait > 0 {
@@ -148,15 +145,6 @@ func (r *Race) allowsRepeat() bool {
 		reserve = maxRepeatBalance / 2
 	}
 	return r.Latency == nil || !r.isBreakerOpen() && r.endpoint.repeats.AllowsRepeat(r.endpoint.Clock.Now(), reserve)
-}
-
-// AllowsFurtherAttempt reports whether the current round may add one to its attemptCount attempts. A round has one more for
-// each wideningInterval that the race has lasted, so long rounds do not reduce the attempts before the deadline.
-// None is added if it would join a common queue or exceed the repeat budget, or if this node loses the replies itself.
-func (r *Race) AllowsFurtherAttempt(attemptCount int) bool {
-	elapsed := r.endpoint.Clock.Now() - r.startedAt - time.Duration(r.roundCount-1)*2*r.endpoint.RoundTrip.GetTypicalDistance()
-	isDue := attemptCount < maxRoundWidth && elapsed >= time.Duration(attemptCount)*wideningInterval
-	return isDue && r.IsRunning() && r.Latency != nil && r.endpoint.GetBackoff() == 0 && !r.endpoint.IsImpaired() && r.allowsRepeat()
 }
 
 // TryRepeat charges the repeat budget for the restart of a whole operation, if its balance allows that.

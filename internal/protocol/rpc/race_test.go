@@ -1,12 +1,10 @@
 package rpc
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -105,37 +103,6 @@ func TestOpenBreakerLeavesTheRepeatBudgetToOtherRaces(t *testing.T) {
 		})
 		if race.roundCount != expected {
 			t.Errorf("with breaker %v, two retries made %d rounds, expected %d", breaker, race.roundCount, expected)
-		}
-	}
-}
-
-func TestSlowRaceHasWiderRoundsUnlessAllPeersQueue(t *testing.T) {
-	for name, test := range map[string]struct {
-		meanDelay, commonDelay time.Duration
-		expected               []string
-	}{
-		"a minority of slow peers": {meanDelay: 200 * time.Millisecond, expected: []string{"0s x1", "200ms x1", "400ms x2", "650ms x3", "900ms x3"}},
-		"congestion":               {meanDelay: 200 * time.Millisecond, commonDelay: 70 * time.Millisecond, expected: []string{"0s x1", "400ms x1", "800ms x1"}},
-	} {
-		n := newTestNetwork(t)
-		n.client.RoundTrip.Excess.Observe(0)
-		for index := range 100 {
-			// The first samples give the base.
-			n.client.RoundTrip.Excess.Observe(test.meanDelay * time.Duration(min(index/10, 1)))
-		}
-		n.client.RoundTrip.commonDelay.roundTrip = test.commonDelay
-		var rounds []string
-		race := &Race{Latency: &hedging.Latency{Minimum: 200 * time.Millisecond, Maximum: time.Second}, Deadline: n.client.Clock.Now() + time.Second}
-		race.RunRound = func(int) {
-			attemptCount := 1
-			for race.AllowsFurtherAttempt(attemptCount) {
-				attemptCount++
-			}
-			rounds = append(rounds, fmt.Sprintf("%v x%d", n.Now(), attemptCount))
-		}
-		n.runOn(0, func() { n.client.StartRace(race) })
-		if n.RunFor(time.Minute); !slices.Equal(rounds, test.expected) {
-			t.Errorf("%s: rounds = %q, expected %q", name, rounds, test.expected)
 		}
 	}
 }
