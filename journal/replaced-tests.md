@@ -345,3 +345,13 @@ Each of 100 scripts, or its adapted copy, ran once at 9634a06 on a busy machine.
 | `TestWriteCost` | The limit is 50 datagrams a write instead of 47.5. | Segments keep the values that are overwritten before their offload: 48.3 datagrams instead of 45.8. |
 | `TestFreshValuesSettleInBatchesAndLeaveNoGarbage` | It allows one object for each segment in the shard's status. | Segments are live objects. |
 | The simulator's fixture, and a third of the seeds | They set `SkipsValueRetention`. | Superseded values then go as early as before, so the retention hides no early deletion. |
+
+## Changed for the retry storm, unreviewed
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestSlowRaceHasWiderRoundsUnlessAllPeersQueue` | Removed | Rounds have one attempt again. |
+| `TestTwoSilentRelaysTakeAThirdOfTheReadTimeout` | It expects 3 attempts instead of 4, in the same time. | The same |
+| `TestUnconfirmedReadLimitIsBriefAndRare`, `TestReadLimitsAllowMoreLatencyOnlyInAnOverloadedCluster` | Removed | The provisional limit and the second target latency are gone. |
+| `TestReadLimitOutlastsTheCongestion` | It no longer expects old reads to be ignored. | That age would be above the read timeout. |
+| `TestSlowAnswersAndRefusalsOnAllNodesSignalAClusterOverload` | Batches take up to 350 ms instead of 100. | The target latency rose by that factor. The old cluster answers its reads, and is no longer refused. |

@@ -107,7 +107,7 @@ func TestSlowAnswersAndRefusalsOnAllNodesSignalAClusterOverload(t *testing.T) {
 	f := startFixture(t, config)
 	f.save(f.NewPut(0, inlineSize))
 	for _, node := range f.ListNodes() {
-		f.GetMachine(node).BatchLatency = simenv.Latency{Min: time.Millisecond, Max: 100 * time.Millisecond}
+		f.GetMachine(node).BatchLatency = simenv.Latency{Min: time.Millisecond, Max: 350 * time.Millisecond}
 	}
 	f.RunFor(4 * time.Second)
 	hasSignaled := map[wire.NodeID]bool{}

@@ -218,8 +218,7 @@ func TestTwoSilentRelaysTakeAThirdOfTheReadTimeout(t *testing.T) {
 	})
 	startedAt := f.Now()
 	f.requireValue(via, 0, write)
-	// The third round is late enough to ask two relays.
-	f.require(silentCount == 4 && f.Now()-startedAt < api.ReadTimeout/3, "the read asked %d relays and took %v", silentCount, f.Now()-startedAt)
+	f.require(silentCount == 3 && f.Now()-startedAt < api.ReadTimeout/3, "the read asked %d relays and took %v", silentCount, f.Now()-startedAt)
 }
 
 func TestShardRelayLeavesLargerValuesToTheCoordinator(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"strconv"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/lab/slowdown"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
@@ -77,7 +79,7 @@ func startHostRun(t *testing.T, profile hostProfile, seed uint64) *hostRun {
 	}
 	r.startRead()
 	// The limit applies once the caches and the estimates are warm, as after a ramp of the load.
-	r.RunFor(4 * time.Second)
+	r.RunFor(7 * time.Second)
 	for _, host := range r.hosts {
 		host.PacketRate = profile.packetRate * float64(profile.nodesPerHost)
 	}
@@ -128,7 +130,7 @@ func (r *hostRun) runPhase(name string, duration time.Duration) hostPhase {
 	}
 	r.reads = nil
 	r.frontend.resetCounts()
-	datagrams, electionCount := newDatagramCounter(r.fixture), r.GetCounters().Elections
+	datagrams, startCounters := newDatagramCounter(r.fixture), r.sampleCounters()
 	r.RunFor(duration)
 	r.require(r.GetFailure() == nil, "the cluster failed: %v", r.GetFailure())
 	slices.Sort(r.reads)
@@ -138,11 +140,35 @@ func (r *hostRun) runPhase(name string, duration time.Duration) hostPhase {
 	}
 	phase := hostPhase{r.reads, float64(packetCount) / duration.Seconds() / float64(r.Config.NodeCount)}
 	formatShare := func(count int) string { return fmt.Sprintf("%.2f", float64(count)/float64(len(r.reads))) }
-	r.t.Logf("%s: median %v, %v; %.0f packets/s, %.1f%% dropped; %d elections; a read: hedges %s, retries %s, connections %s, declines %s, refusals %s + %s, errors %s\n%s",
-		name, r.reads.getQuantile(0.5), r.reads, phase.packetRate, 100*float64(droppedCount)/float64(packetCount), r.GetCounters().Elections-electionCount,
+	r.t.Logf("%s: median %v, %v; %.0f packets/s, %.1f%% dropped; a read: hedges %s, retries %s, connections %s, declines %s, refusals %s + %s, errors %s\n%s\n%s",
+		name, r.reads.getQuantile(0.5), r.reads, phase.packetRate, 100*float64(droppedCount)/float64(packetCount),
 		formatShare(counts.byKind[hedging.EarlyHedge]), formatShare(counts.byKind[hedging.Retry]), formatShare(counts.connections), formatShare(counts.declines),
-		formatShare(counts.refusals), formatShare(counts.clusterRefusals), formatShare(counts.errors), datagrams.describeTotals(len(r.reads)))
+		formatShare(counts.refusals), formatShare(counts.clusterRefusals), formatShare(counts.errors), r.describeCounters(startCounters, len(r.reads)),
+		datagrams.describeTotals(len(r.reads)))
 	return phase
+}
+
+func (r *hostRun) sampleCounters() map[*core.Node]api.Counters {
+	samples := map[*core.Node]api.Counters{}
+	for _, id := range r.ListNodes() {
+		if node := r.GetNode(id); node != nil {
+			samples[node] = node.GetNodeStatus().Counters
+		}
+	}
+	return samples
+}
+
+// describeCounters lists the growth of the running processes' counters since start, for each 100 of readCount reads.
+func (r *hostRun) describeCounters(start map[*core.Node]api.Counters, readCount int) string {
+	description, end := "100 reads:", r.sampleCounters()
+	for _, name := range []string{"Barriers", "Hedges", "RelayedReads", "ListenerRefusals", "BudgetRefusals", "CongestionRefusals", "ImpairedRefusals", "HealthChecks"} {
+		var growth uint64
+		for node, counters := range end {
+			growth += reflect.ValueOf(counters).FieldByName(name).Uint() - reflect.ValueOf(start[node]).FieldByName(name).Uint()
+		}
+		description += fmt.Sprintf(" %.1f %s", 100*float64(growth)/float64(readCount), name)
+	}
+	return description
 }
 
 // runAttack blocks or floods a tenth of the nodes, and crashes 2% in turn. It returns the phases before, during and after that.
@@ -152,7 +178,7 @@ func (r *hostRun) runAttack() (normal hostPhase, attack []hostPhase, recovered h
 	r.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
 	attacked, healthy := nodes[:len(nodes)/10], nodes[len(nodes)/10:]
 	r.startDesignWrites(healthy, r.drawKey)
-	r.RunFor(2 * time.Second)
+	r.RunFor(time.Second)
 	normal = r.runPhase("normal", phaseDuration)
 	endAt := r.Now() + time.Duration(r.profile.attackSeconds)*time.Second
 	for position, node := range attacked {
@@ -171,7 +197,9 @@ func (r *hostRun) runAttack() (normal hostPhase, attack []hostPhase, recovered h
 		r.GetMachine(node).LossRate = 0
 	}
 	r.readRate = designReadsPerNode
-	r.runPhase("recovery", phaseDuration)
+	for range 2 {
+		r.runPhase("recovery", phaseDuration)
+	}
 	return normal, attack, r.runPhase("recovered", phaseDuration)
 }
 

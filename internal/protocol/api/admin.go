@@ -224,6 +224,9 @@ type Counters struct {
 	// ListenerRefusals counts the reads above the node's read limit, and DeclinedHedges the clients' early hedges that it declined.
 	ListenerRefusals uint64
 	DeclinedHedges   uint64
+	// ImpairedRefusals is the part of CongestionRefusals for this node's own losses, which it has tested in HealthChecks.
+	ImpairedRefusals uint64
+	HealthChecks     uint64
 	// SlowReads counts the clients' reads that took 500 ms or found their shard unavailable, by their longest wait.
 	SlowReads [wire.WaitCauseCount]uint64 `json:"-"`
 }

@@ -31,10 +31,16 @@ type requestClass struct {
 }
 
 var (
-	readClass       = requestClass{minWindowSize: 4, localLatency: 200 * time.Millisecond, roundTripCount: 4}
+	// A refused read comes back at other nodes, which costs more than it saves unless its answer would be too late. So the
+	// target is just below the time at which a client retries anyway.
+	readClass       = requestClass{minWindowSize: 4, localLatency: 700 * time.Millisecond, roundTripCount: 2}
 	smallWriteClass = requestClass{minWindowSize: 12, localLatency: time.Second, roundTripCount: 6, isWrite: true, overloadLatency: 3 * time.Second}
 	largeWriteClass = requestClass{minWindowSize: 4, localLatency: 2 * time.Second, roundTripCount: 12, isWrite: true}
 )
+
+func (c requestClass) getTargetLatency(baseRoundTrip time.Duration) time.Duration {
+	return c.localLatency + time.Duration(c.roundTripCount)*baseRoundTrip
+}
 
 // admission limits the requests of one class that are in progress while peers are congested. Each shard has a window of
 // its own, so a slow shard does not affect the others. A window holds its minimum, plus as many requests as it completes
@@ -45,8 +51,6 @@ type admission struct {
 	endpoint     *rpc.Endpoint
 	windows      []window
 	runningCount int
-	// addedLatency raises the target latency.
-	addedLatency time.Duration
 }
 
 type window struct {
@@ -72,7 +76,11 @@ func newAdmission(endpoint *rpc.Endpoint, shardCount int, class requestClass) *a
 
 func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool) {
 	now, w := a.endpoint.Clock.Now(), &a.windows[shard]
-	if a.runningCount >= maxImpairedCount && a.endpoint.IsImpaired() || a.isWindowFull(w, now) {
+	isImpaired := a.runningCount >= maxImpairedCount && a.endpoint.IsImpaired()
+	if isImpaired {
+		a.endpoint.Counters.ImpairedRefusals++
+	}
+	if isImpaired || a.isWindowFull(w, now) {
 		a.endpoint.Counters.CongestionRefusals++
 		return slot{}, false
 	}
@@ -82,7 +90,7 @@ func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool)
 }
 
 func (a *admission) isWindowFull(w *window, now time.Duration) bool {
-	target := a.localLatency + a.addedLatency + time.Duration(a.roundTripCount)*a.endpoint.RoundTrip.GetBase()
+	target := a.getTargetLatency(a.endpoint.RoundTrip.GetBase())
 	completedCount := int(w.successes.Add(now, 0) * target.Seconds())
 	// The minimum windows of many nodes together keep a leader overloaded, and CheckCongestion ignores a few slow peers.
 	// See journal/bug-overload-collapse.md.

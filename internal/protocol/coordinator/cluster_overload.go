@@ -17,7 +17,7 @@ const (
 	localOverloadDuration = time.Second
 	refusalRateWindow     = 500 * time.Millisecond
 	minRefusalRate        = 10
-	// Reads that get an answer must also occupy minAnsweredShare of the normal read limit. In an overload they fill it.
+	// Reads that get an answer must also occupy minAnsweredShare of the read limit. In an overload they fill it.
 	// Reads of blocked keys cause refusals too, but get no answer, and an immediate retry of any other read succeeds.
 	// In the worst overload no read gets an answer, so round trips with saturatedQueueDelay suffice too.
 	minAnsweredShare    = 0.5
@@ -29,9 +29,6 @@ const (
 	// In the worst overload a reply takes seconds, so a confirmation lasts until that of the next survey can have arrived.
 	overloadSurveyTimeout  = 3 * time.Second
 	overloadSurveyLifetime = maxOverloadSurveyInterval + overloadSurveyTimeout
-	// overloadAddedLatency raises the target latency of reads. On saturated processors even a single read exceeds the
-	// normal target, so the limits would fall to their minimum, and the time would go to refusals.
-	overloadAddedLatency = 200 * time.Millisecond
 )
 
 // overloadDetector distinguishes an overload of the whole cluster, which retries worsen, from a flood of this node, which
@@ -73,8 +70,8 @@ func (d *overloadDetector) refusesMostReads(now time.Duration) bool {
 }
 
 func (d *overloadDetector) isSaturated(now time.Duration) bool {
-	normalLimit := minReadLimit + d.answers.Add(now, 0)*getTargetLatency(d.endpoint.RoundTrip.GetBase()).Seconds()
-	return d.answerSeconds.Add(now, 0) >= minAnsweredShare*normalLimit || d.endpoint.GetQueueDelay() >= saturatedQueueDelay
+	limit := minReadLimit + d.answers.Add(now, 0)*readClass.getTargetLatency(d.endpoint.RoundTrip.GetBase()).Seconds()
+	return d.answerSeconds.Add(now, 0) >= minAnsweredShare*limit || d.endpoint.GetQueueDelay() >= saturatedQueueDelay
 }
 
 // checkCluster reports whether this node and the cluster are overloaded. It starts a survey if one is due.
@@ -114,10 +111,5 @@ func (d *overloadDetector) startSurvey() {
 func (c *Coordinator) CheckClusterOverload(newRefusalCount int) bool {
 	c.endpoint.Counters.ListenerRefusals += uint64(newRefusalCount)
 	c.overload.recordRefusals(newRefusalCount)
-	var addedLatency time.Duration
-	if c.endpoint.Clock.Now() < c.overload.confirmedUntil {
-		addedLatency = overloadAddedLatency
-	}
-	c.readLimit.addedLatency, c.reads.addedLatency = addedLatency, addedLatency
 	return c.endpoint.GetRosterSize() >= minSheddingNodeCount && c.overload.checkCluster()
 }

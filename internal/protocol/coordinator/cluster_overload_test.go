@@ -15,12 +15,12 @@ func TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads(t *testing.T) {
 		answerLatency                            time.Duration
 		isExpected                               bool
 	}{
-		"overload":                     {nodeCount, 6, targetLocalLatency, true},
-		"overload with faster answers": {nodeCount, 6, targetLocalLatency * 3 / 4, true},
-		"blocked keys":                 {nodeCount, 100, targetLocalLatency / 4, false},
-		"brief congestion":             {nodeCount, 3, targetLocalLatency, false},
-		"flood of a tenth":             {nodeCount / 10, 100, targetLocalLatency, false},
-		"flood of a quarter":           {nodeCount / 4, 100, targetLocalLatency, false},
+		"overload":                     {nodeCount, 6, readClass.localLatency, true},
+		"overload with faster answers": {nodeCount, 6, readClass.localLatency * 3 / 4, true},
+		"blocked keys":                 {nodeCount, 100, readClass.localLatency / 4, false},
+		"brief congestion":             {nodeCount, 3, readClass.localLatency, false},
+		"flood of a tenth":             {nodeCount / 10, 100, readClass.localLatency, false},
+		"flood of a quarter":           {nodeCount / 4, 100, readClass.localLatency, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, nodeCount)
@@ -70,33 +70,4 @@ func TestOverloadIsReportedWithoutAnyAnswerAndWithSlowReplies(t *testing.T) {
 		}
 		c.RunFor(interval)
 	}
-}
-
-func TestReadLimitsAllowMoreLatencyOnlyInAnOverloadedCluster(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	endpoint := cluster.endpoints[0]
-	c := &Coordinator{
-		endpoint: endpoint, overload: newOverloadDetector(endpoint), reads: newAdmission(endpoint, 1, readClass),
-		readLimit: newFullReadLimit(&fixedCongestion{isConfirmed: true}),
-	}
-	for range 10 {
-		endpoint.RoundTrip.Excess.Observe(0)
-	}
-	endpoint.RoundTrip.Excess.Observe(time.Second)
-	window := &c.reads.windows[0]
-	window.runningCount = 20
-	window.successes.Add(0, 10)
-	c.readLimit.answers.Add(0, 10)
-	c.readLimit.limitedUntil = time.Hour
-	cluster.GetMachine(0).Submit(func() {
-		for confirmedUntil, expectedCount := range map[time.Duration]int{0: 10, endpoint.Clock.Now() + time.Second: 20} {
-			c.overload.confirmedUntil = confirmedUntil
-			c.CheckClusterOverload(0)
-			expectFreeSlots(t, c.readLimit, 0, expectedCount)
-			if isFull := c.reads.isWindowFull(window, 0); isFull != (confirmedUntil == 0) {
-				t.Errorf("isWindowFull is %t with confirmedUntil %v", isFull, confirmedUntil)
-			}
-		}
-	})
-	cluster.RunFor(time.Second)
 }

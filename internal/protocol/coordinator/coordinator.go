@@ -44,7 +44,6 @@ type Coordinator struct {
 	reads, smallWrites, largeWrites *admission
 	readLimit                       *readLimit
 	overload                        *overloadDetector
-	peers                           peerMonitor
 	budgets                         forwardingBudgets
 	refresher                       refresher
 	relay                           writeRelay
@@ -61,10 +60,9 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 		smallWrites: newAdmission(endpoint, shards.GetShardCount(), smallWriteClass),
 		largeWrites: newAdmission(endpoint, shards.GetShardCount(), largeWriteClass),
 		slowReads:   slowReadLog{endpoint: endpoint},
-		peers:       peerMonitor{Endpoint: endpoint, readServer: readServer},
 		budgets:     newForwardingBudgets(endpoint, func() int { return len(shards.Catalog.Roster.Order) }),
 	}
-	c.readLimit, c.overload = newReadLimit(&c.peers), newOverloadDetector(endpoint)
+	c.readLimit, c.overload = newReadLimit(endpoint.CheckCongestion), newOverloadDetector(endpoint)
 	c.initializeRefresher()
 	c.values.checkAdmissionUntil = make([]time.Duration, shards.GetShardCount()+1)
 	c.relay = writeRelay{queues: map[string]*keyQueue{}, inlineBudgets: make([]inlineBudget, c.directory.GetShardCount()+1)}

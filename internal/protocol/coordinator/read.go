@@ -21,9 +21,9 @@ type read struct {
 	restartCount int
 	arrivedAt    time.Duration
 	done         func(api.ReadResult, error)
-	// slot and limitEntry belong to the running lookup.
-	slot       slot
-	limitEntry readLimitEntry
+	// slot and isCounted belong to the running lookup.
+	slot      slot
+	isCounted bool
 }
 
 // Read implements api.Operations.
@@ -58,7 +58,7 @@ func (r *read) lookUpKey(isAdmitted bool) {
 		r.finish(api.ReadResult{}, api.ErrOverloaded)
 		return
 	}
-	c.peers.lastReadShard, r.limitEntry = r.operation.Shard, c.countRead(r.request.Key)
+	r.isCounted = c.hasReadLimit() && c.readLimit.startRead(r.request.Key, r.slot.admittedAt < c.overload.confirmedUntil)
 	c.readServer.SendClientRead(r.operation, r.getLookup(), r.finishLookup)
 }
 
@@ -69,7 +69,7 @@ func (r *read) getLookup() wire.ReadRequest {
 func (r *read) finishLookup(reply *wire.ReadReply) {
 	c, lookup := r.coordinator, r.getLookup()
 	r.slot.releaseSlot(reply != nil)
-	c.readLimit.finishRead(r.limitEntry, r.request.Key, c.endpoint.Clock.Now(), reply != nil)
+	c.readLimit.finishRead(r.request.Key, r.isCounted, reply != nil, c.endpoint.Clock.Now())
 	if reply == nil {
 		r.finish(api.ReadResult{}, api.ErrUnavailable)
 		return

@@ -2,30 +2,17 @@ package coordinator
 
 import (
 	"math"
+	"strconv"
 	"testing"
 	"time"
 )
 
-type fixedCongestion struct {
-	isConfirmed bool
-	queueDelay  time.Duration
-}
-
-func (c *fixedCongestion) CheckCongestion() bool        { return c.isConfirmed }
-func (c *fixedCongestion) GetQueueDelay() time.Duration { return c.queueDelay }
-
-func (c *fixedCongestion) isShardCheckSlow(time.Duration) bool { return true }
-
-func newFullReadLimit(peers *fixedCongestion) *readLimit {
-	limit := newReadLimit(peers)
-	fillReadLimit(limit, 0)
-	return limit
-}
-
-func fillReadLimit(limit *readLimit, now time.Duration) {
-	for range minReadLimit {
-		limit.recordStart(now)
+func newFullReadLimit(isCongested *bool) *readLimit {
+	limit := newReadLimit(func() bool { return *isCongested })
+	for index := range minReadLimit {
+		limit.startRead(strconv.Itoa(index), false)
 	}
+	return limit
 }
 
 func expectFreeSlots(t *testing.T, limit *readLimit, now time.Duration, expected int) {
@@ -36,41 +23,44 @@ func expectFreeSlots(t *testing.T, limit *readLimit, now time.Duration, expected
 }
 
 func TestSlowReadsAloneDoNotStartTheReadLimit(t *testing.T) {
-	expectFreeSlots(t, newFullReadLimit(&fixedCongestion{}), 2*targetLocalLatency, math.MaxInt)
+	expectFreeSlots(t, newFullReadLimit(new(false)), ReadTimeout, math.MaxInt)
 }
 
-func TestReadLimitOutlastsTheCongestionAndIgnoresOldReads(t *testing.T) {
-	peers := &fixedCongestion{isConfirmed: true}
-	limit := newFullReadLimit(peers)
+func TestReadLimitOutlastsTheCongestion(t *testing.T) {
+	isCongested := true
+	limit := newFullReadLimit(&isCongested)
 	expectFreeSlots(t, limit, 0, 0)
-	peers.isConfirmed = false
-	limit.recordEnd(0, time.Millisecond, false)
-	expectFreeSlots(t, limit, time.Millisecond, 1)
-	expectFreeSlots(t, limit, limitDuration-1, minReadLimit)
+	isCongested = false
+	limit.finishRead("0", true, false, time.Millisecond)
+	expectFreeSlots(t, limit, limitDuration-1, 1)
 	expectFreeSlots(t, limit, limitDuration, math.MaxInt)
 }
 
 func TestReadLimitGrowsWithTheAnswerRateAndTheDistance(t *testing.T) {
-	limit := newFullReadLimit(&fixedCongestion{isConfirmed: true})
+	limit := newFullReadLimit(new(true))
 	expectFreeSlots(t, limit, 0, 0)
-	// These are 525 answers a second.
+	// These are 150 answers a second.
 	for range 105 {
-		limit.recordStart(0)
-		limit.recordEnd(0, 0, true)
+		limit.finishRead("key", limit.startRead("key", false), true, 0)
 	}
 	expectFreeSlots(t, limit, 0, 105)
-	if count := limit.countFreeSlots(0, 100*time.Millisecond); count != 315 {
-		t.Errorf("%d free slots at a round trip of 100 ms, expected 315", count)
+	if count := limit.countFreeSlots(0, 105*time.Millisecond); count != 136 {
+		t.Errorf("%d free slots at a round trip of 105 ms, expected 136", count)
 	}
 }
 
-func TestUnconfirmedReadLimitIsBriefAndRare(t *testing.T) {
-	const overdueAge = 2 * targetLocalLatency
-	limit := newFullReadLimit(&fixedCongestion{queueDelay: 2 * provisionalQueueDelay})
-	expectFreeSlots(t, limit, 0, math.MaxInt)
-	expectFreeSlots(t, limit, overdueAge, 0)
-	fillReadLimit(limit, provisionalDuration)
-	expectFreeSlots(t, limit, provisionalDuration+overdueAge, math.MaxInt)
-	fillReadLimit(limit, provisionalInterval)
-	expectFreeSlots(t, limit, provisionalInterval+overdueAge, 0)
+// A limit below the product of the rate and the latency would refuse reads that no queue of this node delays.
+func TestReadLimitRefusesNoSteadyLoadOfSlowReads(t *testing.T) {
+	const interval, runningCount = 25 * time.Millisecond, 20
+	limit := newReadLimit(func() bool { return true })
+	for index := range 400 {
+		now := time.Duration(index) * interval
+		if index >= runningCount {
+			limit.finishRead(strconv.Itoa(index-runningCount), true, true, now)
+		}
+		if count := limit.countFreeSlots(now, 0); count <= 0 && now > 2*time.Second {
+			t.Fatalf("%d free slots after %v of reads that take %v", count, now, runningCount*interval)
+		}
+		limit.startRead(strconv.Itoa(index), false)
+	}
 }

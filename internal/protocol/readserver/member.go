@@ -107,7 +107,7 @@ func (s *Server) locateRange(state *index.State, request wire.RangeRequest) *wir
 // which have no weight, so only first attempts learn of its barriers.
 func (s *Server) passBarrier(caller rpc.Caller, group wire.GroupAddress, weight uint32, reader tstore.Reader, answer func(state *index.State, stopNotice func())) {
 	hasPassed := false
-	notice := s.endpoint.Clock.RunAfter(memberNoticeDelay, func() {
+	notice := s.endpoint.Clock.RunAfter(memberNoticeDelay+s.endpoint.GetQueueAllowance(), func() {
 		if hasPassed {
 			caller.ReportWait(caller.Trace.ExplainWait())
 		} else if weight > 0 {

@@ -116,7 +116,7 @@ func (r *relay) startTrace(merged *mergedRead, arrivedAt time.Duration) {
 	trace := r.server.endpoint.NewTrace(arrivedAt)
 	trace.ChargeRemainder(wire.WaitRelayBatch)
 	merged.operation.Trace, merged.waitingTrace = trace, trace
-	merged.notice = r.server.endpoint.Clock.RunAfter(relayNoticeDelay, merged.reportWait)
+	merged.notice = r.server.endpoint.Clock.RunAfter(relayNoticeDelay+r.server.endpoint.GetQueueAllowance(), merged.reportWait)
 }
 
 // forwardBatch sends each key to a member, whose cache outlasts this relay's turn.

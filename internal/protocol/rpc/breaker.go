@@ -11,7 +11,7 @@ const (
 	minBreakerTimeout = 800 * time.Millisecond
 	// A read opens it before its timeout, once it has waited for minBacklogAge plus two hedge delays and minBacklogSize
 	// more have started meanwhile. Each occupies a client's connection, and clients multiply them (journal/isolation.md).
-	// Distance prolongs that wait, and the one for a check.
+	// Distance and queues prolong that wait, and the one for a check.
 	// Other classes wait for elections, which take longer.
 	minBacklogAge  = 400 * time.Millisecond
 	minBacklogSize = 8
@@ -56,7 +56,7 @@ func (b *Breaker) recordStart(race *Race) {
 	}
 	b.backlogSize++
 	if b.probe.IsRunning() && race.Class == wire.ClassRead {
-		switch age := race.startedAt - b.probe.startedAt - 2*race.Delay - race.endpoint.RoundTrip.GetTypicalDistance(); {
+		switch age := race.startedAt - b.probe.startedAt - 2*race.Delay - race.endpoint.RoundTrip.GetTypicalDistance() - race.endpoint.GetQueueAllowance(); {
 		case b.backlogSize >= minBacklogSize && age >= minBacklogAge:
 			b.recordSilence(race)
 		case b.backlogSize >= minBacklogSize/2 && age >= 0:
@@ -91,6 +91,10 @@ func (b *Breaker) isCheckInconclusive(e *Endpoint) bool {
 	return b.check != nil && e.Counters.InboundBytes == b.inboundBytesAtCheck && len(e.activePeers) >= minPeerSample
 }
 
+func (b *Breaker) isCheckOverdue(e *Endpoint) bool {
+	return b.check.IsRunning() && e.Clock.Now()-b.check.startedAt >= minBacklogAge+2*e.RoundTrip.GetTypicalDistance()+e.GetQueueAllowance()
+}
+
 // recordSilence opens the breaker. The next race becomes the probe, because the old one may be waiting for its key alone.
 func (b *Breaker) recordSilence(race *Race) {
 	b.silentAt = race.endpoint.Clock.Now()
@@ -98,7 +102,7 @@ func (b *Breaker) recordSilence(race *Race) {
 	case b.isOpen || race.endpoint.IsImpaired():
 	case b.isCheckInconclusive(race.endpoint):
 		b.ensureCheck()
-	case b.StartCheck == nil || race == b.check || b.check.IsRunning() && b.silentAt-b.check.startedAt >= minBacklogAge+2*race.endpoint.RoundTrip.GetTypicalDistance():
+	case b.StartCheck == nil || race == b.check || b.isCheckOverdue(race.endpoint):
 		b.isOpen, b.probe = true, nil
 	default:
 		b.ensureCheck()

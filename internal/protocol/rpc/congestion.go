@@ -14,6 +14,10 @@ const (
 	// CheckCongestion sends at most one ping in minPingInterval, or in two round trips.
 	minPingInterval = 20 * time.Millisecond
 	pingTimeout     = time.Second
+	// Few round trips wait for over queueDelaysPerRoundTrip times the mean, and a read has about roundTripsPerAllowance.
+	// maxQueueAllowance leaves a read three attempts. See journal/retry-storm.md.
+	queueDelaysPerRoundTrip, roundTripsPerAllowance = 2, 4
+	maxQueueAllowance                               = 600 * time.Millisecond
 )
 
 // CheckCongestion reports that requests which peers answer at once have lately waited in queues. It keeps that current
@@ -40,6 +44,12 @@ func (e *Endpoint) drawMeasuredPeer() (peer wire.NodeID) {
 // GetQueueDelay returns the part of the mean round trip that neither distance nor jitter explains. It may be negative.
 func (e *Endpoint) GetQueueDelay() time.Duration {
 	return e.RoundTrip.Excess.GetMean() - e.getUncongestedExcess()
+}
+
+// GetQueueAllowance returns the time for which the present queues may delay a request whose peer makes calls of its own.
+// Until then, a missing reply is no reason for a repeat, a suspicion or a notice: those would lengthen the queues.
+func (e *Endpoint) GetQueueAllowance() time.Duration {
+	return min(queueDelaysPerRoundTrip*roundTripsPerAllowance*max(0, e.GetQueueDelay()), maxQueueAllowance)
 }
 
 func (e *Endpoint) getUncongestedExcess() time.Duration {

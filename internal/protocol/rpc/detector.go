@@ -26,10 +26,14 @@ func (e *Endpoint) getLossTimeout() time.Duration {
 	return max(minLossTimeout, 3*e.RoundTrip.Excess.GetTimeout()) + maxRoundTripsPerReply*e.RoundTrip.GetBase() + e.GetBackoff()
 }
 
-// getExtraDistance returns the part of the distance of request that getLossTimeout does not allow for, twice: a first
-// contact needs a handshake.
-func (e *Endpoint) getExtraDistance(request *call) time.Duration {
-	return 2 * max(0, request.distance-e.RoundTrip.GetTypicalDistance())
+// getExtraTimeout returns what getLossTimeout does not allow for: the queues of the peer's own calls, and the part of its
+// distance above the typical one. That counts twice, because a first contact needs a handshake.
+func (e *Endpoint) getExtraTimeout(request *call) time.Duration {
+	timeout := 2 * max(0, request.distance-e.RoundTrip.GetTypicalDistance())
+	if request.latency != &e.RoundTrip.Excess {
+		timeout += e.GetQueueAllowance()
+	}
+	return timeout
 }
 
 func (e *Endpoint) watchCall(request *call) {
@@ -42,7 +46,7 @@ func (e *Endpoint) watchCall(request *call) {
 func (e *Endpoint) expireCalls(now time.Duration) {
 	d := &e.detector
 	sentBefore := now - e.getLossTimeout()
-	for len(d.watched) > 0 && (d.watched[0].isAnswered || d.watched[0].sentAt+e.getExtraDistance(d.watched[0]) < sentBefore) {
+	for len(d.watched) > 0 && (d.watched[0].isAnswered || d.watched[0].sentAt+e.getExtraTimeout(d.watched[0]) < sentBefore) {
 		request := d.watched[0]
 		d.watched[0], d.watched = nil, d.watched[1:]
 		request.isWatched = false

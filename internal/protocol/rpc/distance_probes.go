@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -15,6 +16,9 @@ const (
 	minProbeInterval, maxProbeInterval = 250 * time.Millisecond, 8 * time.Second
 	// minMeasuredCount random peers show whether a cluster without zones has several sites.
 	minMeasuredCount = 16
+	// On slow machines most first samples look like a distance, and thousands of peers would keep every round full. So
+	// probes have a budget, which only a measured distance refills fast: enough for a mixed zone with few distant peers.
+	probesPerSecond, probesPerDistance, maxProbeBalance = 1, 2 * mixedShareDivisor, 128
 )
 
 // distanceProber pings the peers whose distance neither requests nor their zone reveal. Where each zone is one site,
@@ -25,6 +29,7 @@ type distanceProber struct {
 	timer    env.Timer
 	interval time.Duration
 	hasReply bool
+	budget   hedging.Limiter
 	// unconfirmed lists the peers that have a candidate to confirm, oldest first.
 	unconfirmed []wire.NodeID
 	// The scan of the roster advances by stride, which is coprime to its size. Consecutive IDs are often at one site.
@@ -40,7 +45,11 @@ func (e *Endpoint) StartDistanceProbes() {
 // observeRoundTrip records the latency of a request that peer has just answered without waiting.
 func (e *Endpoint) observeRoundTrip(peer wire.NodeID, sample time.Duration) {
 	p, r := &e.prober, &e.RoundTrip
+	wasMeasured := r.peers[peer].hasDistance()
 	state := r.addSample(e.Clock.Now(), peer, sample)
+	if !wasMeasured && state.distance > 0 {
+		p.budget.RecordCall()
+	}
 	isUnconfirmed := state.needsConfirmation() && !r.isQueueingCommon()
 	if isUnconfirmed && len(p.unconfirmed) < 4*probesPerRound && !slices.Contains(p.unconfirmed, peer) {
 		p.unconfirmed = append(p.unconfirmed, peer)
@@ -74,6 +83,7 @@ func (e *Endpoint) runProbeRound() {
 	r.updateSummaries()
 	peers, hasLaterWork := e.selectProbedPeers()
 	for _, peer := range peers {
+		p.budget.RecordRepeat()
 		e.pingPeer(peer, func() { p.hasReply = true })
 	}
 	if p.timer, p.interval = nil, min(2*p.interval, maxProbeInterval); p.hasReply {
@@ -87,7 +97,7 @@ func (e *Endpoint) runProbeRound() {
 // selectProbedPeers returns the peers of one round, and reports whether a later round may have others.
 func (e *Endpoint) selectProbedPeers() (peers []wire.NodeID, hasLaterWork bool) {
 	p, r, now := &e.prober, &e.RoundTrip, e.Clock.Now()
-	if r.isQueueingCommon() {
+	if r.isQueueingCommon() || !p.budget.AllowsRepeat(now, probesPerRound-1) {
 		return nil, true
 	}
 	for len(p.unconfirmed) > 0 && len(peers) < probesPerRound {

@@ -69,6 +69,7 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 		// A random origin keeps a reply to an earlier incarnation from matching a request of this one.
 		nextRequestID: environment.Random.Uint64()>>1 + 1,
 		repeats:       hedging.Limiter{PerCall: repeatsPerCall, PerSecond: repeatsPerSecond, Capacity: maxRepeatBalance, Balance: maxRepeatBalance},
+		prober:        distanceProber{budget: hedging.Limiter{PerCall: probesPerDistance, PerSecond: probesPerSecond, Capacity: maxProbeBalance, Balance: maxProbeBalance}},
 		health:        selfHealth{isLost: map[wire.NodeID]bool{}},
 		formats:       newFormatState(wire.FormatVersion, ""),
 	}

@@ -79,8 +79,10 @@ func (e *Endpoint) countPeersOfSilentZone(isLost map[wire.NodeID]bool) (maxCount
 // checkHealth pings random peers. The peers that requests go to are a biased sample: a shard that is down attracts
 // hedges to all of its members. It takes two failed checks, because one sample in about 100 has too many nodes that are down.
 func (e *Endpoint) checkHealth(hasFailedBefore bool) {
+	e.Counters.HealthChecks++
 	hasReplied := map[wire.NodeID]bool{}
-	e.startSurvey(&wire.PingRequest{}, e.getLossTimeout(), func(peer wire.NodeID, _ wire.Value) { hasReplied[peer] = true }, func(sample []wire.NodeID) {
+	// A reply that waits in the queue of its sender is no loss of this node.
+	e.startSurvey(&wire.PingRequest{}, e.getLossTimeout()+e.GetQueueAllowance(), func(peer wire.NodeID, _ wire.Value) { hasReplied[peer] = true }, func(sample []wire.NodeID) {
 		isLost := map[wire.NodeID]bool{}
 		for _, peer := range sample {
 			isLost[peer] = !hasReplied[peer]

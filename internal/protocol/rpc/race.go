@@ -15,8 +15,6 @@ const (
 	repeatsPerCall   = 0.25
 	repeatsPerSecond = 20
 	maxRepeatBalance = 200
-	// A round lasts at least queueDelaysPerRound times the current queue delay, because a hedge would join the same queues.
-	queueDelaysPerRound = 8
 	// unbudgetedHedgeDelay separates the rounds of a race that the budget does not pay for.
 	unbudgetedHedgeDelay = 400 * time.Millisecond
 )
@@ -113,15 +111,7 @@ func (r *Race) chargeLateTimer() {
 
 func (r *Race) startHedge() {
 	r.chargeLateTimer()
-	var minDuration time.Duration
-	if r.GetTransferTime != nil {
-		minDuration = r.Delay + r.GetTransferTime()
-	} else if !r.allowsRepeat() {
-		minDuration = unbudgetedHedgeDelay
-	} else if r.Latency != nil {
-		minDuration = min(queueDelaysPerRound*r.endpoint.GetQueueDelay(), unbudgetedHedgeDelay)
-	}
-	clock := r.endpoint.Clock
+	clock, minDuration := r.endpoint.Clock, r.getMinRoundDuration()
 	if wait := min(r.distantReplyAt, r.Deadline) - clock.Now(); wait > 0 {
 		r.scheduleHedge(wait)
 		return
@@ -134,6 +124,22 @@ func (r *Race) startHedge() {
 		r.endpoint.Counters.Hedges++
 	}
 	r.startRound()
+}
+
+// getMinRoundDuration keeps a hedge from joining the queues that delay the attempt before it.
+func (r *Race) getMinRoundDuration() (duration time.Duration) {
+	switch e := r.endpoint; {
+	case r.GetTransferTime != nil:
+		return r.Delay + r.GetTransferTime()
+	case r.Latency == &e.RoundTrip.Excess:
+		duration = queueDelaysPerRoundTrip * max(0, e.GetQueueDelay())
+	case r.Latency != nil:
+		duration = e.GetQueueAllowance()
+	}
+	if !r.allowsRepeat() {
+		return duration + unbudgetedHedgeDelay
+	}
+	return duration
 }
 
 func (r *Race) isBreakerOpen() bool { return r.Breaker != nil && r.Breaker.isOpen }

@@ -38,12 +38,14 @@ type barrier struct {
 	newestMember        int
 	// mayInfer allows one call of spreadInference in each round after the first.
 	mayInfer bool
+	// repeatedAt is the start of the last round that could ask any member.
+	repeatedAt time.Duration
 }
 
 func (q *readQueue) startBarrier(readers []Reader) {
 	b := &barrier{
 		membership: q.membership, queue: q, readers: readers, tally: newBarrierTally(q.membership), isAsked: make([]bool, len(q.nodes)),
-		request: &wire.BarrierRequest{Group: q.address, Applied: q.machine.getCheckpoint()},
+		request: &wire.BarrierRequest{Group: q.address, Applied: q.machine.getCheckpoint()}, repeatedAt: q.endpoint.Clock.Now(),
 	}
 	b.race = rpc.Race{
 		Class: wire.ClassRead, Latency: &q.endpoint.RoundTrip.Excess, Deadline: q.endpoint.Clock.Now() + barrierTimeout,
@@ -115,7 +117,15 @@ func (b *barrier) askMembers(count int, includesAnswered bool) {
 		b.queue.addSuspended(b)
 		return
 	}
-	members := b.queue.selector.orderMembers(b.isAsked, func(member int) bool { return includesAnswered || b.tally.replies[member] == nil })
+	// A reply that only waits in a queue needs no second request.
+	now := b.endpoint.Clock.Now()
+	mayRepeat := now >= b.repeatedAt+b.endpoint.GetQueueAllowance()+b.endpoint.GetBackoff()
+	if mayRepeat {
+		b.repeatedAt = now
+	}
+	members := b.queue.selector.orderMembers(b.isAsked, func(member int) bool {
+		return !b.isAsked[member] || mayRepeat && (includesAnswered || b.tally.replies[member] == nil)
+	})
 	for _, member := range members[:min(count, len(members))] {
 		b.askMember(member)
 	}

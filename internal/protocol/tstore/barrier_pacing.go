@@ -18,8 +18,8 @@ const (
 	maxBarrierInterval      = 20 * time.Millisecond
 	// Members that share a slot share its rate of barriers too, up to maxWideSlotBarrierInterval.
 	maxWideSlotBarrierInterval = 30 * time.Millisecond
-	// maxCongestedBarrierInterval lets one barrier serve a slot.
-	maxCongestedBarrierInterval = groupclient.SlotDuration * 3 / 2
+	// maxCongestedBarrierInterval lets about two barriers serve a slot whose readers the queues have spread out.
+	maxCongestedBarrierInterval = groupclient.SlotDuration * 5 / 2
 	maxRunningBarriers          = 6
 )
 
@@ -96,6 +96,10 @@ func (q *readQueue) paceBarriers(reader Reader) {
 	}
 	// Queues in the network lengthen the interval, so that congestion lowers the cost of a read. A mean of up to twice
 	// the base comes from unequal distances.
-	congestedInterval := min(2*(roundTrip.GetMean()-2*roundTrip.GetBase()), maxCongestedBarrierInterval)
-	batcher.Interval = max(interval, batcher.IdleDelay, congestedInterval, getDistantBarrierInterval(distance))
+	queueDelay := roundTrip.GetMean() - 2*roundTrip.GetBase()
+	// The wait of a first reader overlaps with its fetches, which pass those queues too.
+	if queueDelay > interval {
+		batcher.IdleDelay = max(batcher.IdleDelay, min(queueDelay, maxCongestedBarrierInterval))
+	}
+	batcher.Interval = max(interval, batcher.IdleDelay, min(2*queueDelay, maxCongestedBarrierInterval), getDistantBarrierInterval(distance))
 }
