@@ -21,17 +21,19 @@ import (
 
 // hostProfile describes a cluster on slow virtual machines, whose shards have the groups and the load of full-scale.yaml.
 type hostProfile struct {
-	nodeCount, nodesPerHost int
+	nodeCount, nodesPerHost, storedKeyCount int
 	// packetRate is the limit of a host, divided by nodesPerHost.
 	packetRate    float64
 	maxQueueDelay time.Duration
 	// A third of the hosts have slowPauses, and the others have pauses.
 	pauses, slowPauses slowdown.Slowdown
 	// readFactor multiplies the rate of reads during the attack.
-	readFactor    float64
-	attackSeconds int
-	isFlood       bool
+	readFactor       float64
+	attackPhaseCount int
+	isFlood          bool
 }
+
+const hostPhaseDuration = 5 * time.Second
 
 var flagHostProfile hostProfile
 
@@ -39,6 +41,7 @@ func init() {
 	p := &flagHostProfile
 	flag.IntVar(&p.nodeCount, "hosts.nodes", 0, "run TestMeasureSlowHosts with this node count")
 	flag.IntVar(&p.nodesPerHost, "hosts.nodes-per-host", 8, "the nodes that share a packet queue")
+	flag.IntVar(&p.storedKeyCount, "hosts.stored", 200_000, "the keys that one shard stores")
 	flag.Float64Var(&p.packetRate, "hosts.packet-rate", 1600, "the packets a second of a host, for each of its nodes")
 	flag.DurationVar(&p.maxQueueDelay, "hosts.queue", 500*time.Millisecond, "the wait above which a host drops packets")
 	flag.Float64Var(&p.pauses.PausedShare, "hosts.paused", 0.1, "the share of the time for which most hosts are paused")
@@ -46,44 +49,53 @@ func init() {
 	flag.Float64Var(&p.slowPauses.PausedShare, "hosts.slow-paused", 0.3, "the share of the time for which a third of the hosts are paused")
 	flag.DurationVar(&p.slowPauses.MaxPause, "hosts.slow-pause", 100*time.Millisecond, "their longest pause")
 	flag.Float64Var(&p.readFactor, "hosts.read-factor", 1, "the factor of the read rate during the attack")
-	flag.IntVar(&p.attackSeconds, "hosts.seconds", 20, "the virtual duration of the attack")
+	flag.IntVar(&p.attackPhaseCount, "hosts.phases", 2, "the duration of the attack, in phases of 5 s")
 	flag.BoolVar(&p.isFlood, "hosts.flood", false, "flood the attacked nodes instead of blocking them")
 }
 
 type hostRun struct {
 	*costRun
-	profile  hostProfile
-	hosts    []*simenv.Host
-	frontend *hostFrontend
-	readRate float64
+	profile           hostProfile
+	hosts             []*simenv.Host
+	frontend          *hostFrontend
+	readRate          float64
+	attacked, healthy []wire.NodeID
 	// reads has the latencies of the reads that have ended in the current phase.
 	reads appLoad
 }
 
 func startHostRun(t *testing.T, profile hostProfile, seed uint64) *hostRun {
 	r := &hostRun{profile: profile, readRate: designReadsPerNode, costRun: startCostRun(t, costProfile{
-		nodeCount: profile.nodeCount, modelledNodeCount: 4096, keyCount: 200_000_000, storedKeyCount: 200_000, roundTrip: 2 * time.Millisecond, seed: seed,
+		nodeCount: profile.nodeCount, modelledNodeCount: 4096, keyCount: 200_000_000, storedKeyCount: profile.storedKeyCount, roundTrip: 2 * time.Millisecond, seed: seed,
 	})}
 	r.frontend = newHostFrontend(r.fixture)
 	for nodes := range slices.Chunk(r.ListNodes(), profile.nodesPerHost) {
-		host, pauses := r.NewHost(math.Inf(1), profile.maxQueueDelay), profile.pauses
-		if r.hosts = append(r.hosts, host); len(r.hosts)%3 == 0 {
-			pauses = profile.slowPauses
-		}
+		r.hosts = append(r.hosts, r.NewHost(math.Inf(1), profile.maxQueueDelay))
 		for _, node := range nodes {
-			r.GetMachine(node).Host = host
+			r.GetMachine(node).Host = r.hosts[len(r.hosts)-1]
+		}
+	}
+	nodes := r.ListNodes()
+	r.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	r.attacked, r.healthy = nodes[:len(nodes)/10], nodes[len(nodes)/10:]
+	r.startRead()
+	r.startDesignWrites(r.healthy, r.drawKey)
+	// The caches and the estimates warm up.
+	r.RunFor(4 * time.Second)
+	return r
+}
+
+// slowDownHosts starts the packet limits and the pauses.
+func (r *hostRun) slowDownHosts() {
+	for index, nodes := range slices.Collect(slices.Chunk(r.ListNodes(), r.profile.nodesPerHost)) {
+		host, pauses := r.hosts[index], r.profile.pauses
+		if host.PacketRate = r.profile.packetRate * float64(len(nodes)); index%3 == 2 {
+			pauses = r.profile.slowPauses
 		}
 		if pauses.PausedShare > 0 {
 			r.scheduleHostPause(host, nodes, pauses)
 		}
 	}
-	r.startRead()
-	// The limit applies once the caches and the estimates are warm, as after a ramp of the load.
-	r.RunFor(7 * time.Second)
-	for _, host := range r.hosts {
-		host.PacketRate = profile.packetRate * float64(profile.nodesPerHost)
-	}
-	return r
 }
 
 func (r *hostRun) scheduleHostPause(host *simenv.Host, nodes []wire.NodeID, pauses slowdown.Slowdown) {
@@ -171,36 +183,23 @@ func (r *hostRun) describeCounters(start map[*core.Node]api.Counters, readCount 
 	return description
 }
 
-// runAttack blocks or floods a tenth of the nodes, and crashes 2% in turn. It returns the phases before, during and after that.
-func (r *hostRun) runAttack() (normal hostPhase, attack []hostPhase, recovered hostPhase) {
-	const phaseDuration, downtime = 5 * time.Second, 10 * time.Second
-	nodes := r.ListNodes()
-	r.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
-	attacked, healthy := nodes[:len(nodes)/10], nodes[len(nodes)/10:]
-	r.startDesignWrites(healthy, r.drawKey)
-	r.RunFor(time.Second)
-	normal = r.runPhase("normal", phaseDuration)
-	endAt := r.Now() + time.Duration(r.profile.attackSeconds)*time.Second
-	for position, node := range attacked {
-		if r.GetMachine(node).LossRate = 1; r.profile.isFlood {
-			r.GetMachine(node).LossRate = float64(position%2) * (0.4 + r.Random.Float64()/2)
+// startAttack blocks or floods a tenth of the nodes, and crashes 2% in turn.
+func (r *hostRun) startAttack(duration time.Duration) {
+	const downtime = 10 * time.Second
+	endAt := r.Now() + duration
+	for position, node := range r.attacked {
+		machine := r.GetMachine(node)
+		if machine.LossRate = 1; r.profile.isFlood {
+			machine.LossRate = float64(position%2) * (0.4 + r.Random.Float64()/2)
 			r.startFlood(node, endAt)
 		}
+		r.Schedule(duration, func() { machine.LossRate = 0 })
 	}
-	for slot, slotCount := 0, max(1, len(nodes)/50); slot < slotCount; slot++ {
-		r.Schedule(downtime*time.Duration(slot)/time.Duration(slotCount), func() { r.startRollingCrashes(healthy, downtime, endAt) })
+	for slot, slotCount := 0, max(1, r.Config.NodeCount/50); slot < slotCount; slot++ {
+		r.Schedule(downtime*time.Duration(slot)/time.Duration(slotCount), func() { r.startRollingCrashes(r.healthy, downtime, endAt) })
 	}
-	for r.readRate *= r.profile.readFactor; r.Now() < endAt; {
-		attack = append(attack, r.runPhase("attack", phaseDuration))
-	}
-	for _, node := range attacked {
-		r.GetMachine(node).LossRate = 0
-	}
-	r.readRate = designReadsPerNode
-	for range 2 {
-		r.runPhase("recovery", phaseDuration)
-	}
-	return normal, attack, r.runPhase("recovered", phaseDuration)
+	r.readRate *= r.profile.readFactor
+	r.Schedule(duration, func() { r.readRate = designReadsPerNode })
 }
 
 // TestMeasureSlowHosts prints the figures of journal/retry-storm.md.
@@ -208,5 +207,35 @@ func TestMeasureSlowHosts(t *testing.T) {
 	if flagHostProfile.nodeCount == 0 {
 		t.Skip("-hosts.nodes is not set")
 	}
-	startHostRun(t, flagHostProfile, *profileSeedFlag).runAttack()
+	r := startHostRun(t, flagHostProfile, *profileSeedFlag)
+	r.runPhase("healthy", 2*time.Second)
+	r.slowDownHosts()
+	r.runPhase("slow", hostPhaseDuration)
+	r.startAttack(time.Duration(flagHostProfile.attackPhaseCount) * hostPhaseDuration)
+	for range flagHostProfile.attackPhaseCount {
+		r.runPhase("attack", hostPhaseDuration)
+	}
+	for range 3 {
+		r.runPhase("recovery", hostPhaseDuration)
+	}
+}
+
+// The packet rate is ample, so only the nodes' and the clients' own reactions to the pauses can make a read miss.
+func TestBlockOnPausingHostsAddsFewPacketsAndNoMiss(t *testing.T) {
+	t.Parallel()
+	// The healthy phase precedes the first offloads and page fetches, which explain a third of the increase.
+	const maxPacketRatio = 1.65
+	pauses := slowdown.Slowdown{PausedShare: 0.35, MaxPause: 120 * time.Millisecond}
+	r := startHostRun(t, hostProfile{
+		nodeCount: 64, nodesPerHost: 4, storedKeyCount: 30_000, packetRate: 4000, maxQueueDelay: 500 * time.Millisecond, pauses: pauses, slowPauses: pauses, readFactor: 1,
+	}, *profileSeedFlag)
+	healthy := r.runPhase("healthy", 2*time.Second)
+	r.slowDownHosts()
+	slow := r.runPhase("slow", hostPhaseDuration)
+	r.startAttack(2 * hostPhaseDuration)
+	for name, phase := range map[string]hostPhase{"slow": slow, "attack": r.runPhase("attack", 2*hostPhaseDuration)} {
+		if phase.reads.countMisses() > 0 || phase.packetRate > maxPacketRatio*healthy.packetRate {
+			t.Errorf("the %s phase had %v, and %.0f packets/s; expected no miss, and at most %v times %.0f", name, phase.reads, phase.packetRate, maxPacketRatio, healthy.packetRate)
+		}
+	}
 }
