@@ -12,8 +12,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 )
 
-// An attempt outlasts its call until a node has had the time to fail a read, so that it does not close a healthy connection.
-const minAttemptDuration, maxAttemptDuration = 2 * time.Second, 15 * time.Second
+const maxAttemptDuration = 15 * time.Second
 
 // call runs the attempts that its policy starts, and hands their replies to its owner, who decides which of them is
 // final. A losing attempt that was sent runs to its reply or its deadline, so its connection stays reusable.
@@ -153,7 +152,7 @@ func (call *call) startDueAttempts() time.Duration {
 	delay := call.policy.GetWakeTime(now) - now
 	client.mutex.Unlock()
 	for _, attempt := range call.attempts[firstIndex:] {
-		go call.runAttempt(attempt, min(max(time.Until(call.deadline), minAttemptDuration), maxAttemptDuration))
+		go call.runAttempt(attempt, min(max(time.Until(call.deadline), hedging.MinAttemptDuration), maxAttemptDuration))
 	}
 	return delay
 }
@@ -178,10 +177,20 @@ func (call *call) runAttempt(attempt *reply, timeout time.Duration) {
 		case call.replies <- attempt:
 		case <-call.stopped:
 		}
-	} else if call.class != nil && (attempt.status/100 == 2 || attempt.version != 0 || attempt.isRejection()) {
-		client.mutex.Lock()
-		defer client.mutex.Unlock()
+	} else if call.class != nil {
+		call.recordLateAttempt(attempt, sentAt)
+	}
+}
+
+func (call *call) recordLateAttempt(attempt *reply, sentAt time.Duration) {
+	client := call.client
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	switch {
+	case attempt.status/100 == 2 || attempt.version != 0 || attempt.isRejection():
 		client.selector.RecordLateAnswer(attempt.endpoint.url, call.class, sentAt, client.getTime())
+	case attempt.status != 0 || attempt.isUnsent && attempt.hasConnection.Load():
+		client.selector.RecordLateContact(attempt.endpoint.url, call.class, client.getTime())
 	}
 }
 

@@ -130,6 +130,7 @@ func (endpoint *endpoint) acquireConnection(call *call, attempt *reply, timeout 
 	if endpoint.client.config.DisableKeepAlives {
 		_ = opened.connection.Close()
 	} else {
+		attempt.hasConnection.Store(true)
 		opened.endpoint.pool.releaseConnection(opened.connection)
 	}
 	return dialResult{err: errCallStopped}

@@ -10,6 +10,9 @@ import (
 // stallTimeout is the time without a response after which the attempts that occupy all slots of an endpoint count as lost.
 const stallTimeout = 200 * time.Millisecond
 
+// A reachable node responds within responseTimeout, with an error if it cannot answer.
+const responseTimeout = 2 * time.Second
+
 // pendingAttempt is an attempt that has a connection.
 type pendingAttempt struct {
 	call       *call
@@ -84,11 +87,11 @@ func (pending *pendingAttempts) expireReplacedAttempts(waitingCall *call) {
 	}
 }
 
-// findStalledStart returns the start of the newest attempt that has lasted for minAttemptDuration.
+// findStalledStart returns the start of the newest attempt that has lasted for responseTimeout.
 func (pending *pendingAttempts) findStalledStart() (startedAt time.Time, isFound bool) {
 	pending.mutex.Lock()
 	defer pending.mutex.Unlock()
-	count, _ := slices.BinarySearchFunc(pending.attempts, time.Now().Add(-minAttemptDuration), func(attempt *pendingAttempt, limit time.Time) int {
+	count, _ := slices.BinarySearchFunc(pending.attempts, time.Now().Add(-responseTimeout), func(attempt *pendingAttempt, limit time.Time) int {
 		return attempt.startedAt.Compare(limit)
 	})
 	if count == 0 {

@@ -5,6 +5,10 @@ import (
 	"time"
 )
 
+// MinAttemptDuration is how long an owner lets an attempt run, also after the end of its call. To cancel it closes its connection,
+// whose replacement costs twice the packets of a read.
+const MinAttemptDuration = 4 * time.Second
+
 const (
 	// maxImmediateRetries failures of a call are replaced before the next round.
 	maxImmediateRetries = 3
@@ -12,9 +16,9 @@ const (
 	lastEarlyRound = 2
 	// firstWideRound is the first round with several attempts.
 	firstWideRound = 4
-	// After maxLateRefusalCount refusals that took the hedge delay, a round has one attempt. Wide rounds are for silent nodes,
-	// and these nodes are saturated.
-	maxLateRefusalCount = 3
+	// After maxLateContactCount refusals that took the hedge delay, or connections that took slowConnectionDuration, a round has
+	// one attempt. Wide rounds are for silent nodes, and these nodes are saturated or behind a queue.
+	maxLateContactCount = 3
 	// freeIntervalGrowth lengthens the interval between free attempts after a sign of an overload.
 	freeIntervalGrowth = 2.5
 	// minLateness exceeds the error of timers in an idle process.
@@ -31,9 +35,12 @@ type Call struct {
 	bodySize int
 	attempts []attempt
 	round    int
+	// attemptLimit lets the current round at most double the attempts that no node has declined. Without it, a round would make
+	// up for all that earlier ones have omitted, just when the cluster is congested.
+	attemptLimit int
 
 	// endedCount includes the aborted attempts, and failureCount does not.
-	endedCount, failureCount, lateRefusalCount int
+	endedCount, failureCount, declineCount, lateContactCount int
 	// hasError is set once a node has failed the request, which was for shard.
 	hasError bool
 	shard    int
@@ -74,7 +81,7 @@ func NewCall(selector *Selector, class *Class, bodySize int, now time.Duration) 
 	class.throttle.limitProbeWait(now)
 	return Call{
 		selector: selector, class: class, bodySize: bodySize, hasFreeAttempt: true,
-		createdAt: now, firstDelay: class.latency.GetTimeout(), roundStartedAt: now, wakeAt: now,
+		createdAt: now, firstDelay: class.getHedgeDelay(now), roundStartedAt: now, wakeAt: now,
 	}
 }
 
@@ -233,11 +240,11 @@ func (c *Call) getLimiter(kind AttemptKind) *Limiter {
 }
 
 func (c *Call) isBehindSchedule() bool {
-	if c.lateRefusalCount >= maxLateRefusalCount {
+	if c.lateContactCount >= maxLateContactCount {
 		return c.getLastStart() < c.roundStartedAt
 	}
 	totals := c.class.attemptTotals
-	return len(c.attempts) < max(totals[min(c.round, len(totals)-1)], 1+min(c.failureCount, maxImmediateRetries))
+	return len(c.attempts) < max(min(totals[min(c.round, len(totals)-1)], c.attemptLimit), 1+min(c.failureCount, maxImmediateRetries))
 }
 
 func (c *Call) getRoundEnd() time.Duration {
@@ -270,6 +277,7 @@ func (c *Call) endRound(now time.Duration) {
 		return
 	}
 	c.round, c.roundStartedAt, c.extendedUntil = c.round+1, now, 0
+	c.attemptLimit = 2*len(c.attempts) - c.declineCount
 	c.hasFreeAttempt = now-c.getLastStart() >= c.getFreeInterval(now)
 	for index := range c.attempts {
 		if !c.attempts[index].isFailed && now-c.attempts[index].startedAt >= c.firstDelay {

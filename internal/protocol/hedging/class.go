@@ -22,8 +22,10 @@ type Class struct {
 	nextFreeRetryAt time.Duration
 	// busyUntil is the end of each node's Retry-After.
 	busyUntil map[string]time.Duration
-	// No early hedge starts before backoffUntil.
-	backoffUntil time.Duration
+	// Before backoffUntil, calls have the greatest hedge delay, race no connection and get fewer free attempts.
+	// No early hedge starts before slowUntil.
+	backoffUntil, slowUntil time.Duration
+	lastLatency             time.Duration
 
 	// hasUnansweredCall is set if the last call to end had neither an answer nor an error.
 	hasUnansweredCall bool
@@ -58,6 +60,23 @@ func newClass(minDelay, initialDelay, maxDelay time.Duration, attemptTotals []in
 		retries:       Limiter{PerCall: 0.25, PerSecond: 0.25, Balance: retryCapacity},
 		busyUntil:     map[string]time.Duration{},
 	}
+}
+
+func (c *Class) getHedgeDelay(now time.Duration) time.Duration {
+	if now < c.backoffUntil {
+		return c.schedule.MaxDelay
+	}
+	return c.latency.GetTimeout()
+}
+
+// recordLatency suspends the early hedges while the last two answers average more than the greatest hedge delay. Most calls
+// would then be hedged, and so double the load of a cluster or a link that is slow already.
+func (c *Class) recordLatency(latency, now time.Duration) {
+	c.latency.Observe(latency)
+	if c.slowUntil = 0; c.lastLatency+latency >= 2*c.schedule.MaxDelay {
+		c.slowUntil = now + backoffDuration
+	}
+	c.lastLatency = latency
 }
 
 // setNodeCount scales the limits with the number of nodes that the client uses.

@@ -62,6 +62,7 @@ var matrix = []matrixCase{
 	{"slow-link-recovery", newSlowClientModel(model{clientCount: 3500, coldShare: 0.05, recoveryDuration: 15 * time.Second}), limits{attempts: 1.05}},
 	{"busy-slow-processor-recovery", newSlowClientModel(model{clientCount: 1, isProcessorBound: true, recoveryDuration: 5 * time.Second}), limits{attempts: 1.05}},
 	{"busy-slow-link-recovery", newSlowClientModel(model{clientCount: 1, recoveryDuration: 5 * time.Second}), limits{attempts: 1.05}},
+	{"tunnel-recovery", newTunnelModel(0.25, 15*time.Second), limits{attempts: 1.1}},
 	{"outage", newOutageModel(model{clientCount: 1000}), limits{}},
 	{"outage-busy", newOutageModel(model{clientCount: 40}), limits{}},
 	{"outage-browser", newOutageModel(model{clientCount: 1000, isBrowser: true}), limits{}},
@@ -104,6 +105,14 @@ func newSlowClientModel(m model) model {
 	return m
 }
 
+// newTunnelModel describes a load generator behind the tunnel of a virtual machine. Each app has its own connections.
+func newTunnelModel(utilization float64, recoveryDuration time.Duration) model {
+	return model{
+		nodeCount: 256, clientCount: 1750, readRate: 1000, coldShare: 0.05, medianLatency: 80 * millisecond, roundTrip: 2 * millisecond,
+		clientUtilization: utilization, stolenShare: 0.8, resendsPackets: true, recoveryDuration: recoveryDuration,
+	}
+}
+
 func (c *matrixCase) applyDefaults() {
 	c.nodeCount, c.clientCount = cmp.Or(c.nodeCount, 4096), cmp.Or(c.clientCount, 4096)
 	c.readRate, c.medianLatency = cmp.Or(c.readRate, 8000), cmp.Or(c.medianLatency, 6*millisecond)
@@ -133,9 +142,9 @@ func (l limits) isExceededBy(result measurement) bool {
 		exceedsLimit(result.handshakes, l.handshakes) || exceedsLimit(result.dials, l.dials) || exceedsLimit(result.loadRatio, l.loadRatio)
 }
 
-func TestDeclinedHedgeSuspendsEarlyHedgesAndCostsNoRetry(t *testing.T) {
+func TestDeclinedHedgeDelaysLaterHedgesAndCostsNoRetry(t *testing.T) {
 	selector, class := NewSelector(strings.Split("abcdefgh", ""), rand.New(rand.NewPCG(1, 1))), NewReadClass()
-	var kinds []AttemptKind
+	var attempts []string
 	for _, startedAt := range []time.Duration{0, time.Second, 2 * backoffDuration} {
 		call := NewCall(selector, &class, 0, startedAt)
 		for now := startedAt; now < startedAt+800*millisecond; now = call.GetWakeTime(now) {
@@ -144,7 +153,7 @@ func TestDeclinedHedgeSuspendsEarlyHedgesAndCostsNoRetry(t *testing.T) {
 				continue
 			}
 			index := len(call.attempts) - 1
-			if kinds = append(kinds, call.GetKind(index)); index > 0 {
+			if attempts = append(attempts, fmt.Sprint(call.GetKind(index).GetName(), " ", now-startedAt)); index > 0 {
 				call.RecordDecline(index, now)
 			}
 			if selector.suspicion.IsSuspected(node, now) || class.retries.Balance != retryCapacity {
@@ -152,8 +161,8 @@ func TestDeclinedHedgeSuspendsEarlyHedgesAndCostsNoRetry(t *testing.T) {
 			}
 		}
 	}
-	if expected := []AttemptKind{FirstAttempt, EarlyHedge, FirstAttempt, FirstAttempt, EarlyHedge}; !slices.Equal(kinds, expected) {
-		t.Errorf("the attempts were %q, expected %q", kinds, expected)
+	if expected := []string{"first 0s", "hedge 280ms", "first 0s", "hedge 400ms", "first 0s", "hedge 280ms"}; !slices.Equal(attempts, expected) {
+		t.Errorf("the attempts were %q, expected %q", attempts, expected)
 	}
 }
 

@@ -38,6 +38,8 @@ type model struct {
 	pausedShare float64
 	// clientUtilization, unless zero, puts all clients on one machine. It is the share of that machine which readRate needs without repeats.
 	clientUtilization float64
+	// resendsPackets gives that machine's link the deep queue of a tunnel, and the clients TCP's retransmissions.
+	resendsPackets bool
 	// isProcessorBound makes that machine's limit its processor, whose queue delays timers too, and not its link.
 	isProcessorBound bool
 
@@ -289,7 +291,7 @@ func (r *modelRun) sendRequest(client *modelClient, name string, read *modelRead
 		client.idleCounts[name]--
 	}
 	serve(r.nodes[name], read, kind, isConnected, func(result outcome) {
-		if r.now-sentAt < readDeadline {
+		if r.now-sentAt < MinAttemptDuration {
 			if r.pausedShare == 0 || client.idleCounts[name] < maxIdleCount {
 				client.idleCounts[name]++
 			}
@@ -303,6 +305,7 @@ func (r *modelRun) receiveResponse(read *modelRead, index int, result outcome) {
 	case read.isFinished && result == outcomeAnswered:
 		read.client.selector.RecordLateAnswer(sent.node, &read.client.class, sent.startedAt, r.now)
 	case read.isFinished:
+		read.client.selector.RecordLateContact(sent.node, &read.client.class, r.now)
 	case result == outcomeAnswered:
 		read.call.RecordAnswer(index, r.now)
 		r.finishRead(read)

@@ -29,29 +29,50 @@ func (c *Call) RecordAnswer(index int, now time.Duration) {
 	class.stall.recordResult(now)
 	class.waiters.removeWaiter(&c.waiter)
 	class.wakeWaiters(now, class.throttle.recordAnswer(now, c.getPendingCount() == 1 && latency < slowAnswerLatency))
-	class.latency.Observe(latency)
+	class.recordLatency(latency, now)
 	class.uplink.recordUpload(uploadSample{c.bodySize, latency, now})
 	for earlierIndex := range c.attempts {
 		if c.attempts[earlierIndex].isFailed {
 			c.recordLoss(&c.attempts[earlierIndex])
 		}
 	}
-	c.selector.recordAnswer(c.attempts[index].node, now)
+	answer := c.attempts[index]
+	if !answer.isScored || !c.selector.cancelLoss(answer.node, class, latency, now) {
+		c.selector.recordAnswer(answer.node, now)
+	}
+	if len(c.attempts) > 1 {
+		c.selector.preferWinner(answer.node, now)
+	}
 }
 
-// RecordLateAnswer counts an answer that arrives after its call has ended. One within promptFactor hedge delays shows that
-// the read was slow, and not the node, so it cancels a loss.
-func (s *Selector) RecordLateAnswer(node string, class *Class, sentAt, now time.Duration) {
-	if class.throttle.lastContactAt = now; now-sentAt < promptFactor*class.latency.GetTimeout() {
+// cancelLoss applies to an answer within promptFactor hedge delays, which shows that the read was slow, and not the node.
+func (s *Selector) cancelLoss(node string, class *Class, latency, now time.Duration) (isPrompt bool) {
+	if isPrompt = latency < promptFactor*class.latency.GetTimeout(); isPrompt {
 		for range repliesPerLoss {
 			s.recordAnswer(node, now)
 		}
+	}
+	return isPrompt
+}
+
+// RecordLateAnswer counts an answer that arrives after its call has ended.
+func (s *Selector) RecordLateAnswer(node string, class *Class, sentAt, now time.Duration) {
+	s.cancelLoss(node, class, now-sentAt, now)
+	s.RecordLateContact(node, class, now)
+}
+
+// RecordLateContact counts any other response, or a new connection, after the end of its call. While no node answers in time,
+// the client keeps those to which it has a connection. It would otherwise add a handshake to every attempt in a congestion.
+func (s *Selector) RecordLateContact(node string, class *Class, now time.Duration) {
+	if class.throttle.lastContactAt = now; class.hasUnansweredCall {
+		s.RecordSpare(node)
 	}
 }
 
 // RecordDecline counts an early hedge that its node has declined. That is no failure, of the call or of the node.
 func (c *Call) RecordDecline(index int, now time.Duration) {
 	c.attempts[index].isScored, c.attempts[index].isDeclined, c.class.throttle.lastContactAt = true, true, now
+	c.declineCount++
 	c.startBackoff(now)
 }
 
@@ -66,12 +87,16 @@ func (c *Call) RecordError(index int, now time.Duration, shard int) {
 
 // RecordRefusal counts a response with a Retry-After for its node.
 func (c *Call) RecordRefusal(index int, now, retryAfter time.Duration) {
+	c.recordRefusal(index, now, retryAfter, false)
+}
+
+func (c *Call) recordRefusal(index int, now, retryAfter time.Duration, isClusterOverloaded bool) {
 	c.markFailed(index, now)
 	refused := c.attempts[index]
 	c.class.busyUntil[refused.node], c.class.throttle.lastContactAt = now+retryAfter, now
-	c.selector.recordRefusal(refused.node, refused.startedAt)
+	c.selector.recordRefusal(refused.node, refused.startedAt, isClusterOverloaded)
 	if now-refused.startedAt >= c.firstDelay {
-		c.lateRefusalCount++
+		c.lateContactCount++
 	}
 	if c.failureCount > 1 {
 		c.startBackoff(now)
@@ -80,7 +105,7 @@ func (c *Call) RecordRefusal(index int, now, retryAfter time.Duration) {
 
 // RecordClusterOverload is RecordRefusal for a response which states that retryAfter applies to every node.
 func (c *Call) RecordClusterOverload(index int, now, retryAfter time.Duration) {
-	c.RecordRefusal(index, now, retryAfter)
+	c.recordRefusal(index, now, retryAfter, true)
 	// One report slows this call a little, and leaves the client enough retries to evade a faulty node.
 	c.class.retries.Balance = min(c.class.retries.Balance, c.class.retries.Capacity/2)
 	c.startBackoff(now)

@@ -11,10 +11,11 @@ const (
 	restraintStall
 	restraintRetryAfter
 	restraintBudget
-	restraintSuspension
+	restraintDecline
+	restraintSlowAnswers
 )
 
-var restraintNames = [...]string{"throttle", "stall", "retry_after", "budget", "hedge_suspension"}
+var restraintNames = [...]string{"throttle", "stall", "retry_after", "budget", "decline", "slow_answers"}
 
 // ListNames returns the most severe element first.
 func (r Restraints) ListNames() (names []string) {
@@ -34,8 +35,10 @@ func (c *Call) findRestraint(now time.Duration, kind AttemptKind) Restraints {
 	switch {
 	case now < c.roundStartedAt:
 		return restraintRetryAfter
-	case kind == EarlyHedge && now < c.class.backoffUntil:
-		return restraintSuspension
+	case kind == EarlyHedge && c.declineCount > 0:
+		return restraintDecline
+	case kind == EarlyHedge && now < c.class.slowUntil && c.comparisonCount == 0:
+		return restraintSlowAnswers
 	case now < c.getProbeTime(now) && c.isStalled():
 		return restraintStall
 	case now < c.getProbeTime(now):

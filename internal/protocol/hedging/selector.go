@@ -70,9 +70,10 @@ func (s *Selector) RecordLoss(node string, sentAt time.Duration) {
 }
 
 // recordRefusal keeps node as the last spare. If every node refuses, a new one would only add a handshake to the overload.
-func (s *Selector) recordRefusal(node string, sentAt time.Duration) {
-	wasPreferred := s.isPreferred[node]
-	if s.RecordLoss(node, sentAt); wasPreferred && len(s.findZone(node).preferred) <= spareNodeCount {
+// A node that keeps refusing for its own sake is left, or a client without retries would never find another.
+func (s *Selector) recordRefusal(node string, sentAt time.Duration, isClusterOverloaded bool) {
+	isKept := s.isPreferred[node] && (isClusterOverloaded || !s.suspicion.IsConfirmed(node, sentAt))
+	if s.RecordLoss(node, sentAt); isKept && len(s.findZone(node).preferred) <= spareNodeCount {
 		s.RecordSpare(node)
 	}
 }
@@ -84,6 +85,18 @@ func (s *Selector) recordAnswer(node string, now time.Duration) {
 	if !s.suspicion.IsSuspected(node, now) {
 		s.RecordSpare(node)
 	}
+}
+
+// preferWinner puts a node that has won a call ahead of the call's other nodes, which may be blocked.
+func (s *Selector) preferWinner(node string, now time.Duration) {
+	home := s.findZone(node)
+	if home == nil || s.suspicion.IsSuspected(node, now) {
+		return
+	}
+	if s.removePreferred(node); len(home.preferred) >= s.width+spareNodeCount {
+		s.removePreferred(home.preferred[len(home.preferred)-1])
+	}
+	home.preferred, s.isPreferred[node] = slices.Insert(home.preferred, 0, node), true
 }
 
 // RecordSpare keeps node for later attempts, unless its zone has enough.

@@ -5,6 +5,9 @@ import "time"
 // The clients' machine drops work that would wait for longer than maxPacketDelay at its link, or maxProcessorDelay at its processor.
 const maxProcessorDelay = time.Second
 
+// A link with resendsPackets queues for up to maxResentPacketDelay. A dropped packet is sent maxResendCount more times.
+const maxResentPacketDelay, resendTimeout, maxResendCount = 300 * millisecond, 800 * millisecond, 2
+
 // runClientTimer calls done as late as the processor's queue makes it, but by deadline.
 func (r *modelRun) runClientTimer(deadline time.Duration, done func()) {
 	if r.isProcessorBound && r.clientsBusyUntil > r.now {
@@ -16,6 +19,10 @@ func (r *modelRun) runClientTimer(deadline time.Duration, done func()) {
 
 // runOnClientMachine calls done after the clients' machine has processed packetCount packets, or never.
 func (r *modelRun) runOnClientMachine(packetCount float64, done func()) {
+	r.sendClientPackets(packetCount, 0, done)
+}
+
+func (r *modelRun) sendClientPackets(packetCount float64, resendCount int, done func()) {
 	packetRate := r.readRate * clientPacketCount / r.clientUtilization
 	if r.hasFault() {
 		packetRate *= 1 - r.stolenShare
@@ -23,10 +30,14 @@ func (r *modelRun) runOnClientMachine(packetCount float64, done func()) {
 	maxDelay := maxPacketDelay
 	if r.isProcessorBound {
 		maxDelay = maxProcessorDelay
+	} else if r.resendsPackets {
+		maxDelay = maxResentPacketDelay
 	}
 	if delay := max(r.clientsBusyUntil-r.now, 0); delay <= maxDelay {
 		r.clientsBusyUntil = r.now + delay + time.Duration(packetCount/packetRate*float64(time.Second))
 		r.scheduleEvent(r.clientsBusyUntil, done)
+	} else if r.resendsPackets && resendCount < maxResendCount {
+		r.scheduleEvent(r.now+resendTimeout, func() { r.sendClientPackets(packetCount, resendCount+1, done) })
 	}
 }
 

@@ -224,6 +224,8 @@ func (c *traceCall) receiveResponse(index int) {
 	case sent.isFailed:
 	case c.isFinished && isAnswer:
 		c.selector.RecordLateAnswer(sent.node, &c.class, sent.startedAt, c.now)
+	case c.isFinished && response.kind != "reset" && response.kind != "alert":
+		c.selector.RecordLateContact(sent.node, &c.class, c.now)
 	case c.isFinished:
 	case isAnswer:
 		c.policy.RecordAnswer(index, c.now)

@@ -237,6 +237,8 @@ export class Call {
         this.downloads.recordEnd(attempt);
         if (!this.policy && (!reply.error || isRejection(reply))) {
           this.transport.selector.recordLateAnswer(plan.node, this.trafficClass, plan.startedAt, performance.now());
+        } else if (!this.policy && reply.status !== 0) {
+          this.transport.selector.recordLateContact(plan.node, this.trafficClass, performance.now());
         }
         this.completedAttempts.push(completed);
         this.notifyWaiter();

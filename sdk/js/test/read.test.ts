@@ -77,13 +77,13 @@ test("early hedges follow the measured latency", async (t) => {
   );
 });
 
-test("repeats are marked, and a declined hedge suspends the early hedges", async (t) => {
+test("repeats are marked, and a declined hedge ends the early hedges of its call", async (t) => {
   const responses = [undefined, createProblemResponse(503, "hedge-declined"), createValueResponse("v")];
   const { client, requests, runUntilSettled } = createFakeNetwork(t, (_, index) => responses[index]);
   await runUntilSettled(client.get("key"));
   assert.deepEqual(
     requests.map(({ time, url }) => `${time} ${url.searchParams.get("attempt")}`),
-    ["0 null", "280 hedge", "800 retry", "800 retry"],
+    ["0 null", "280 hedge", "800 retry"],
   );
 });
 

@@ -152,6 +152,8 @@ class TraceCall {
     };
     if (isPending(attempt) && this.isFinished && isAnswer) {
       selector.recordLateAnswer(attempt.node, trafficClass, attempt.startedAt, now);
+    } else if (isPending(attempt) && this.isFinished && kind !== "reset" && kind !== "alert") {
+      selector.recordLateContact(attempt.node, trafficClass, now);
     } else if (isPending(attempt) && isAnswer) {
       policy.recordAnswer(attempt, now);
       const node = selector.startZoneProbe(trafficClass, now);

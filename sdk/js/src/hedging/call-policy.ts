@@ -2,7 +2,7 @@ import type { Downloads } from "./downloads.js";
 import type { Limiter } from "./limiter.js";
 import { isPending, type PlannedAttempt } from "./planned-attempt.js";
 import type { Selector } from "./selector.js";
-import type { TrafficClass } from "./traffic-class.js";
+import { BACKOFF_DURATION_MS, type TrafficClass } from "./traffic-class.js";
 import { MIN_UPLOAD_SIZE, Uploads } from "./uploads.js";
 
 /** The owner calls `openSpare` this long after the first attempt. */
@@ -11,7 +11,6 @@ const MAX_IMMEDIATE_RETRIES = 3;
 const LAST_EARLY_ROUND = 2;
 const FIRST_WIDE_ROUND = 4;
 const MAX_LATE_REFUSAL_COUNT = 3;
-const BACKOFF_DURATION_MS = 5000;
 const FREE_INTERVAL_GROWTH = 2.5;
 const FREE_RETRY_INTERVAL_MS = 1000;
 const MIN_LATENESS_MS = 20;
@@ -39,7 +38,10 @@ export class CallPolicy {
   /** Unless zero, the earliest end of the current round. */
   private extendedUntil = 0;
   private failureCount = 0;
+  private declineCount = 0;
   private lateRefusalCount = 0;
+  /** Lets the current round at most double the attempts that no node has declined. */
+  private attemptLimit = 0;
   /** The shard that the last error has named, or zero. It is undefined before an error. */
   private errorShard: number | undefined;
   /** The number of hedges that slow downloads have caused. */
@@ -60,7 +62,8 @@ export class CallPolicy {
     trafficClass.setNodeCount(createdAt, selector.width);
     trafficClass.throttle.limitProbeWait(createdAt);
     this.roundStartedAt = this.wakeAt = createdAt;
-    this.firstDelay = trafficClass.getHedgeDelay();
+    this.firstDelay =
+      createdAt < trafficClass.backoffUntil ? trafficClass.schedule.maxDelay : trafficClass.getHedgeDelay();
     this.maxDelay = trafficClass.schedule.maxDelay;
     this.uploads = new Uploads(trafficClass.uplink, this.attempts, bodySize, this.firstDelay, this.maxDelay);
   }
@@ -71,10 +74,11 @@ export class CallPolicy {
       return undefined;
     }
     this.advanceRound(now);
-    const { backoffUntil, stall, throttle, waiters } = this.trafficClass;
+    const { slowUntil, stall, throttle, waiters } = this.trafficClass;
     const isEarly = this.failureCount === 0 && this.round <= LAST_EARLY_ROUND;
     const kind = this.attempts.length === 0 ? "first" : isEarly ? "hedge" : "retry";
-    const [limiter, isSuspended] = [this.getLimiter(kind, now), kind === "hedge" && now < backoffUntil];
+    const isSlow = now < slowUntil && this.comparisonCount === 0;
+    const [limiter, isSuspended] = [this.getLimiter(kind, now), kind === "hedge" && (this.declineCount > 0 || isSlow)];
     if (isSuspended || now < Math.max(this.roundStartedAt, this.getProbeTime(now))) {
       return undefined;
     }
@@ -154,14 +158,20 @@ export class CallPolicy {
     waiters.delete(this.wake);
     const isPrompt = this.getPendingCount() === 1 && latency < SLOW_ANSWER_LATENCY_MS;
     this.trafficClass.wakeWaiters(now, throttle.recordAnswer(now, isPrompt));
-    this.trafficClass.recordLatency(latency);
+    this.trafficClass.recordLatency(latency, now);
     uplink.recordUpload({ size: this.bodySize, duration: latency, answeredAt: now });
     this.recordLosses((attempt) => !isPending(attempt));
-    this.selector.recordAnswer(answer.node, now);
+    if (!answer.isScored || !this.selector.cancelLoss(answer.node, this.trafficClass, latency, now)) {
+      this.selector.recordAnswer(answer.node, now);
+    }
+    if (this.attempts.length > 1) {
+      this.selector.preferWinner(answer.node, now);
+    }
   }
 
   recordDecline(hedge: PlannedAttempt, now: number): void {
     [hedge.isScored, hedge.isDeclined, this.trafficClass.throttle.lastContactAt] = [true, true, now];
+    this.declineCount++;
     this.startBackoff(now);
   }
 
@@ -174,11 +184,11 @@ export class CallPolicy {
   }
 
   /** Counts a response with a Retry-After for its node. */
-  recordRefusal(failure: PlannedAttempt, now: number, retryAfter: number): void {
+  recordRefusal(failure: PlannedAttempt, now: number, retryAfter: number, isClusterOverloaded = false): void {
     this.markFailed(failure, now);
     this.trafficClass.busyUntil.set(failure.node, now + retryAfter);
     this.trafficClass.throttle.lastContactAt = now;
-    this.selector.recordRefusal(failure.node, failure.startedAt);
+    this.selector.recordRefusal(failure.node, failure.startedAt, isClusterOverloaded);
     if (now - failure.startedAt >= this.firstDelay) {
       this.lateRefusalCount++;
     }
@@ -189,7 +199,7 @@ export class CallPolicy {
 
   /** Is `recordRefusal` for a response which states that `retryAfter` applies to every node. */
   recordClusterOverload(failure: PlannedAttempt, now: number, retryAfter: number): void {
-    this.recordRefusal(failure, now, retryAfter);
+    this.recordRefusal(failure, now, retryAfter, true);
     this.trafficClass.retries.limitBalanceToHalf();
     this.startBackoff(now);
     this.restartRound(now + Math.min(retryAfter, this.maxDelay));
@@ -233,6 +243,7 @@ export class CallPolicy {
     if (trafficClass.comparingCall === this) {
       trafficClass.comparingCall = undefined;
     }
+    trafficClass.hasUnansweredCall = !this.isAnswered && this.errorShard === undefined;
     if (this.isAnswered) {
       return;
     }
@@ -300,7 +311,7 @@ export class CallPolicy {
       return this.getLastStart() < this.roundStartedAt;
     }
     const totals = this.trafficClass.schedule.attemptTotals;
-    const total = totals[Math.min(this.round, totals.length - 1)]!;
+    const total = Math.min(totals[Math.min(this.round, totals.length - 1)]!, this.attemptLimit);
     return this.attempts.length < Math.max(total, 1 + Math.min(this.failureCount, MAX_IMMEDIATE_RETRIES));
   }
 
@@ -353,6 +364,7 @@ export class CallPolicy {
       return;
     }
     [this.round, this.roundStartedAt, this.extendedUntil] = [this.round + 1, now, 0];
+    this.attemptLimit = 2 * this.attempts.length - this.declineCount;
     const isRefused = this.failureCount > 0 && this.errorShard === undefined;
     const growth = isRefused || now < this.trafficClass.backoffUntil ? FREE_INTERVAL_GROWTH : 1;
     this.hasFreeAttempt = now >= this.getLastStart() + growth * this.maxDelay;

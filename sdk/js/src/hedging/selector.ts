@@ -84,6 +84,18 @@ export class Selector {
     }
   }
 
+  /** Puts a node that has won a call ahead of the call's other nodes, which may be blocked. */
+  preferWinner(node: string, now: number): void {
+    const preferred = this.zones.findZone(node)?.preferred;
+    if (preferred && !this.suspicion.isSuspected(node, now)) {
+      this.removePreferred(node);
+      if (preferred.length >= this.width + SPARE_NODE_COUNT) {
+        preferred.pop();
+      }
+      preferred.unshift(node);
+    }
+  }
+
   /** Returns whether `node` was preferred. */
   removePreferred(node: string): boolean {
     const preferred = this.zones.findZone(node)?.preferred ?? [];
@@ -97,11 +109,11 @@ export class Selector {
     this.zones.recordLoss(node, sentAt);
   }
 
-  /** Keeps `node` as the last spare. If every node refuses, a new one would only add a handshake to the overload. */
-  recordRefusal(node: string, sentAt: number): void {
-    const wasPreferred = this.removePreferred(node);
+  /** Keeps `node` as the last spare, unless it keeps refusing for its own sake. A new node would cost a handshake. */
+  recordRefusal(node: string, sentAt: number, isClusterOverloaded: boolean): void {
+    const isKept = this.removePreferred(node) && (isClusterOverloaded || !this.suspicion.isConfirmed(node, sentAt));
     this.recordLoss(node, sentAt);
-    if (wasPreferred && this.zones.findZone(node)!.preferred.length <= SPARE_NODE_COUNT) {
+    if (isKept && this.zones.findZone(node)!.preferred.length <= SPARE_NODE_COUNT) {
       this.recordSpare(node);
     }
   }
@@ -115,12 +127,26 @@ export class Selector {
     }
   }
 
-  /** Counts an answer that arrives after its call has ended. */
-  recordLateAnswer(node: string, trafficClass: TrafficClass, sentAt: number, now: number): void {
-    trafficClass.throttle.lastContactAt = now;
-    const isPrompt = now - sentAt < PROMPT_FACTOR * trafficClass.getHedgeDelay();
+  /** Applies to a prompt answer, which shows that the read was slow, and not the node. Returns false for any other. */
+  cancelLoss(node: string, trafficClass: TrafficClass, latency: number, now: number): boolean {
+    const isPrompt = latency < PROMPT_FACTOR * trafficClass.getHedgeDelay();
     for (let count = 0; isPrompt && count < REPLIES_PER_LOSS; count++) {
       this.recordAnswer(node, now);
+    }
+    return isPrompt;
+  }
+
+  /** Counts an answer that arrives after its call has ended. */
+  recordLateAnswer(node: string, trafficClass: TrafficClass, sentAt: number, now: number): void {
+    this.cancelLoss(node, trafficClass, now - sentAt, now);
+    this.recordLateContact(node, trafficClass, now);
+  }
+
+  /** Counts any other late response. While no node answers in time, the client keeps those with a connection. */
+  recordLateContact(node: string, trafficClass: TrafficClass, now: number): void {
+    trafficClass.throttle.lastContactAt = now;
+    if (trafficClass.hasUnansweredCall) {
+      this.recordSpare(node);
     }
   }
 

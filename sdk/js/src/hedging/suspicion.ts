@@ -33,4 +33,8 @@ export class Suspicion {
   isSuspected(node: string, now: number): boolean {
     return now < (this.suspects.get(node)?.until ?? 0);
   }
+
+  isConfirmed(node: string, now: number): boolean {
+    return this.isSuspected(node, now) && this.suspects.get(node)!.lossScore >= CONFIRMED_LOSS_SCORE;
+  }
 }

@@ -3,6 +3,7 @@ import { StallDetector } from "./stall.js";
 import { Throttle } from "./throttle.js";
 import { Uplink } from "./uploads.js";
 
+export const BACKOFF_DURATION_MS = 5000;
 const SMOOTHING_SAMPLE_COUNT = 8;
 const DEVIATION_COUNT = 3;
 const RETRY_CAPACITY = 11;
@@ -44,8 +45,13 @@ export class TrafficClass {
   nextFreeRetryAt = 0;
   /** The end of each node's Retry-After. */
   readonly busyUntil = new Map<string, number>();
-  /** No early hedge starts before this time. */
+  /** Before this time, calls have the greatest hedge delay, and get fewer free attempts. */
   backoffUntil = 0;
+  /** No early hedge starts before this time. */
+  slowUntil = 0;
+  private lastLatency = 0;
+  /** Set if the last call to end had neither an answer nor an error. */
+  hasUnansweredCall = false;
   readonly stall = new StallDetector();
   readonly throttle: Throttle;
   /** Wakes the calls that `stall` or `throttle` withholds, the newest last. */
@@ -89,7 +95,10 @@ export class TrafficClass {
     }
   }
 
-  recordLatency(latency: number): void {
+  /** Suspends the early hedges while the last two answers average more than the greatest hedge delay. */
+  recordLatency(latency: number, now: number): void {
+    this.slowUntil = this.lastLatency + latency >= 2 * this.schedule.maxDelay ? now + BACKOFF_DURATION_MS : 0;
+    this.lastLatency = latency;
     const difference = Math.min(latency, this.schedule.maxDelay) - this.mean;
     this.sampleCount = Math.min(this.sampleCount + 1, SMOOTHING_SAMPLE_COUNT);
     this.mean += difference / this.sampleCount;
