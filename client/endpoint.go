@@ -75,7 +75,8 @@ func (endpoint *endpoint) exchangeRequest(call *call, reply *reply, connection n
 		endpoint.pending.removeAttempt(attempt, err == nil)
 	}
 	if !stopAbort() || err != nil || httpRequest.ConnectionClose() || httpResponse.ConnectionClose() || httpResponse.StatusCode() == fasthttp.StatusSwitchingProtocols {
-		endpoint.pool.discardConnection(connection)
+		_ = connection.Close()
+		endpoint.pool.recordFailure()
 	} else {
 		endpoint.pool.releaseConnection(connection)
 	}
@@ -124,6 +125,9 @@ func (endpoint *endpoint) acquireConnection(call *call, attempt *reply, timeout 
 		return dialResult{endpoint: endpoint, connection: connection}
 	}
 	opened := call.openConnection(endpoint, attempt, timeout, cause)
+	if opened.err != nil || opened.endpoint != endpoint {
+		endpoint.pool.recordFailure()
+	}
 	if opened.err != nil || !call.isStopped() {
 		return opened
 	}

@@ -22,7 +22,7 @@ type connectionPool struct {
 	// timer is not nil while it is pending.
 	timer    *time.Timer
 	isClosed bool
-	// emptyCause describes the last removal of a connection.
+	// emptyCause describes the last dial or removal of a connection.
 	emptyCause calltrace.DialCause
 }
 
@@ -37,16 +37,17 @@ func (pool *connectionPool) takeConnection() (net.Conn, calltrace.DialCause) {
 	defer pool.mutex.Unlock()
 	count := len(pool.idle)
 	if count == 0 {
-		return nil, cmp.Or(pool.emptyCause, calltrace.DialNewNode)
+		cause := cmp.Or(pool.emptyCause, calltrace.DialNewNode)
+		pool.emptyCause = calltrace.DialAllBusy
+		return nil, cause
 	}
 	connection := pool.idle[count-1].Conn
 	pool.idle, pool.emptyCause = slices.Delete(pool.idle, count-1, count), calltrace.DialAllBusy
 	return connection, ""
 }
 
-// discardConnection closes a connection that cannot carry another request.
-func (pool *connectionPool) discardConnection(connection net.Conn) {
-	_ = connection.Close()
+// recordFailure follows a failed dial, or the close of a connection that cannot carry another request.
+func (pool *connectionPool) recordFailure() {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	pool.emptyCause = calltrace.DialAfterFailure

@@ -19,12 +19,14 @@ func (d Directory) join(elements ...string) string {
 	return filepath.Join(string(d), filepath.Join(elements...))
 }
 
-const recordName, packedSampleName, logExcerptName, seriesName = "run.json", "samples.bin.gz", "log-excerpt.txt", "series.jsonl"
+const recordName, packedSampleName, logExcerptName = "run.json", "samples.bin.gz", "log-excerpt.txt"
+
+const seriesName = "series.jsonl"
 
 // These list the files of a directory from Split, and of one from Summarize.
 var (
 	PartitionFileNames = []string{recordName, Directory("").GetHistoryPath(0)}
-	SummaryFileNames   = []string{recordName, packedSampleName, logExcerptName, seriesName}
+	SummaryFileNames   = []string{recordName, packedSampleName, logExcerptName}
 )
 
 func (d Directory) getRecordPath() string { return d.join(recordName) }

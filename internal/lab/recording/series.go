@@ -76,16 +76,8 @@ func (s *Sample) listCounts(isAttacked bool) series.Counts {
 	}
 	counts.AddFields(group, s.Counters)
 	counts[group+".client_requests"] = float64(s.ClientRequests)
+	maps.DeleteFunc(counts, func(_ string, count float64) bool { return count == 0 })
 	return counts
-}
-
-func (d Directory) copySteps(input *report.Input, destination Directory) error {
-	steps, err := d.readSteps(input)
-	var lines bytes.Buffer
-	for _, step := range steps {
-		err = errors.Join(err, appendLine(&lines, step))
-	}
-	return errors.Join(err, WriteFileAtomically(destination.join(seriesName), lines.Bytes()))
 }
 
 func (d Directory) readSeries() (report.MachineSeries, error) {
@@ -94,5 +86,6 @@ func (d Directory) readSeries() (report.MachineSeries, error) {
 		return report.MachineSeries{}, err
 	}
 	steps, err := d.readSteps(&record.Input)
-	return report.MachineSeries{Machine: record.MachineIndex, GeneratorLag: record.Input.GeneratorLag, Steps: steps}, err
+	packed, packedErr := d.readPackedSamples()
+	return report.MachineSeries{Machine: record.MachineIndex, GeneratorLag: record.Input.GeneratorLag, Steps: append(steps, packed.Steps...)}, errors.Join(err, packedErr)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
+	"github.com/jorvik-press/shiftkv/internal/lab/series"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -58,6 +59,7 @@ type packedSamples struct {
 	// Columns holds, for each of sampleColumns, the differences between consecutive samples.
 	Columns   [][]int64
 	Datagrams report.DatagramCounts
+	Steps     []series.Step
 }
 
 // Summarize writes what a report needs besides the history to destination, which must not exist.
@@ -77,6 +79,9 @@ func (d Directory) Summarize(destination Directory) error {
 	if err != nil {
 		return err
 	}
+	if packed.Steps, err = d.readSteps(&record.Input); err != nil {
+		return err
+	}
 	var compressed bytes.Buffer
 	compressor := gzip.NewWriter(&compressed)
 	if err := errors.Join(gob.NewEncoder(compressor).Encode(packed), compressor.Close(), os.Mkdir(string(destination), 0o750)); err != nil {
@@ -84,8 +89,7 @@ func (d Directory) Summarize(destination Directory) error {
 	}
 	writer := NewWriter(destination, record)
 	writer.AddCount(tornSampleCountName, tornCount)
-	return errors.Join(WriteFileAtomically(destination.getPackedSamplePath(), compressed.Bytes()), d.writeLogExcerpt(destination),
-		d.copySteps(&record.Input, destination), writer.Save(record.SavedAt))
+	return errors.Join(WriteFileAtomically(destination.getPackedSamplePath(), compressed.Bytes()), d.writeLogExcerpt(destination), writer.Save(record.SavedAt))
 }
 
 // writeLogExcerpt keeps the first lines of each node's log that report a problem, and those that report a slow read.
@@ -107,15 +111,9 @@ func (d Directory) writeLogExcerpt(destination Directory) error {
 
 // visitPackedSamples has no effect unless Summarize wrote the directory.
 func (d Directory) visitPackedSamples(datagrams report.DatagramCounts, visit func(report.Sample)) error {
-	compressed, err := os.ReadFile(d.getPackedSamplePath())
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	packed, err := d.readPackedSamples()
+	if err != nil || len(packed.Columns) == 0 {
 		return err
-	}
-	packed, err := decodePackedSamples(compressed)
-	if err != nil {
-		return fmt.Errorf("read %s: %w", d.getPackedSamplePath(), err)
 	}
 	for kind, counts := range packed.Datagrams {
 		for start, count := range counts {
@@ -130,6 +128,20 @@ func (d Directory) visitPackedSamples(datagrams report.DatagramCounts, visit fun
 		visit(sample)
 	}
 	return nil
+}
+
+// readPackedSamples returns the zero value unless Summarize wrote the directory.
+func (d Directory) readPackedSamples() (packed packedSamples, err error) {
+	compressed, err := os.ReadFile(d.getPackedSamplePath())
+	if errors.Is(err, os.ErrNotExist) {
+		return packed, nil
+	} else if err != nil {
+		return packed, err
+	}
+	if packed, err = decodePackedSamples(compressed); err != nil {
+		return packed, fmt.Errorf("read %s: %w", d.getPackedSamplePath(), err)
+	}
+	return packed, nil
 }
 
 func decodePackedSamples(compressed []byte) (packed packedSamples, err error) {
