@@ -114,6 +114,12 @@ func TestOneCommandOnEachMachineGivesTheVerdict(t *testing.T) {
 	if result.Traffic.AllReads.Count == 0 || result.History.OperationCount != len(operations) || len(result.Timeline.FaultedNodes[report.FaultSlowMachine]) == 0 {
 		t.Errorf("the report has %+v and the faults %v, expected %d operations and slow machines", result.History, result.Timeline.FaultedNodes, len(operations))
 	}
+	text, err := os.ReadFile(filepath.Join(string(machines[0].output), "report.txt"))
+	for _, title := range []string{"## Readers' dials", "## Counters of the unattacked nodes"} {
+		if !strings.Contains(string(text), title) {
+			t.Errorf("report.txt has no table %q: %v\n%s", title, err, text)
+		}
+	}
 	if log := machines[0].log.String(); !strings.Contains(log, "machine 2: host steal") {
 		t.Errorf("machine 0 did not list the speed of the others:\n%s", log)
 	}
