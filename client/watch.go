@@ -10,7 +10,7 @@ import (
 )
 
 // statusCheckInterval bounds the delay of an Update after a suspension of the machine, which timers do not count.
-const statusCheckInterval = 500 * time.Millisecond
+const statusCheckInterval = time.Second
 
 var errNoProof = errors.New("no node has proved in time that the keys are current")
 

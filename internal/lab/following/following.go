@@ -24,7 +24,7 @@ import (
 
 const (
 	// The status of a follower without updates is sampled after one to two times minSampleInterval.
-	minSampleInterval = 500 * time.Millisecond
+	minSampleInterval = 2 * time.Second
 	// maxSampleLag is the lateness from which a sample shows that the process is too busy.
 	maxSampleLag = 50 * time.Millisecond
 	// randomStream keeps the draws of the followers apart from those of the load.

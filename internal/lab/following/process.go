@@ -18,8 +18,11 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
 )
 
-// maxFollowersPerProcess leaves descriptors for hedges under a limit of 20,000.
-const maxFollowersPerProcess = 8000
+// maxFollowersPerProcess need a fraction of one core, and leave descriptors for hedges under a limit of 20,000.
+const maxFollowersPerProcess = 4000
+
+// With more processors, a process would spend a third of its time waking them. Each collection scans every follower's stacks.
+var processEnvironment = []string{"GOMAXPROCS=1", "GOGC=400"}
 
 // Config describes process number Index of Count.
 type Config struct {
@@ -78,6 +81,7 @@ type Process struct {
 // StartProcess runs command, which is the path of a program and its arguments.
 func StartProcess(command []string, config Config) (_ *Process, err error) {
 	p := &Process{command: exec.Command(command[0], command[1:]...)}
+	p.command.Env = append(p.command.Environ(), processEnvironment...)
 	p.command.Stdout, p.command.Stderr = &p.output, &p.errorOutput
 	p.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if p.input, err = p.command.StdinPipe(); err != nil {
