@@ -68,6 +68,7 @@ type Cluster struct {
 	copySequences *copySequenceChecker
 	// followers is nil before StartFollowers.
 	followers *FollowerSet
+	consumers []*Consumer
 	// oracle is nil except past the bound.
 	oracle *lossOracle
 	// pastCounters sums the counters of the processes that have ended.
@@ -370,5 +371,5 @@ func (c *Cluster) Check() error {
 	if c.GetCounters().MalformedMessages > 0 {
 		return errors.New("a node counted a message from another node as malformed")
 	}
-	return c.checkHistory()
+	return errors.Join(c.checkHistory(), c.checkConsumers())
 }

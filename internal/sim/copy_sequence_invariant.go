@@ -101,6 +101,10 @@ func (c *copySequenceChecker) listReferences(command *wire.Command, state *index
 		}
 	case *wire.ValueOffload:
 		records = body.Records
+	case *wire.FeedUpdate:
+		for index := range body.Segments {
+			references = append(references, &body.Segments[index].Object)
+		}
 	case *wire.Swap:
 		for _, row := range body.NewPages {
 			references, records = append(references, &row.Object), append(records, c.readPage(&row)...)

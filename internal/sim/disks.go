@@ -44,6 +44,9 @@ func (c *Cluster) replaceDisk(id wire.NodeID, image DiskImage) {
 	c.nodes[id].diskHistory = diskHistory{slices.Clip(image.history.writes), slices.Clip(image.history.entries)}
 }
 
+// retainedValuesKeyPrefix starts the records that only schedule deletions. A node skips a damaged one, and starts anyway.
+const retainedValuesKeyPrefix = "retained/"
+
 // FlipBit inverts a random bit of the durable value of diskKey, on a running or stopped node. It returns
 // false if the value is absent or empty.
 func (c *Cluster) FlipBit(id wire.NodeID, diskKey string) bool {
@@ -53,7 +56,7 @@ func (c *Cluster) FlipBit(id wire.NodeID, diskKey string) bool {
 	c.Logger.Info("flip bit", "node", id, "key", diskKey)
 	if strings.HasPrefix(diskKey, ObjectKeyPrefix) {
 		c.nodes[id].hasLatentDamage = true
-	} else {
+	} else if !strings.HasPrefix(diskKey, retainedValuesKeyPrefix) {
 		c.nodes[id].mayBeUnreadable = true
 	}
 	return true

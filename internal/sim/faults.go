@@ -294,6 +294,7 @@ func (f *faultInjector) stepClock() {
 	limit := drawElement(f.random, 200*time.Millisecond, 10*time.Second, time.Hour, 1000*time.Hour)
 	step := simenv.DrawDuration(f.random, -limit, limit)
 	f.cluster.StepClock(id, step)
+	f.countWrongClockMajority()
 	f.schedule(3*f.drawDuration(), func() { f.cluster.StepClock(id, -step) })
 }
 

@@ -1,8 +1,24 @@
 package sim
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
+)
+
+// These keys of Report.FaultCounts count what the consumers of the change feed have got.
+const (
+	feedChangeCount     = "feed_change"
+	feedCurrentKeyCount = "feed_current_key"
+	feedExpiryCount     = "feed_expiry"
+	// wrongClockMajorityCount counts the clock steps after which the cluster time may be wrong by half of the default retention.
+	wrongClockMajorityCount = "wrong_clock_majority"
 )
 
 // addFeed draws the settings of the change feed. A third of the seeds keep no superseded value, because the retention
@@ -11,4 +27,60 @@ func (s *scenario) addFeed(random *rand.Rand) {
 	s.Config.Settings.FeedRetention = drawElement(random, time.Second, 4*time.Second, time.Hour, time.Hour)
 	s.Config.Tuning.SegmentSize = drawElement(random, 256, 1<<10, 8<<10)
 	s.Config.Tuning.SkipsValueRetention = random.IntN(3) == 0
+}
+
+// startSeedConsumers starts one consumer with the workload, and one when the cluster has keys. Past the bound, no promise holds.
+func (r *seedRun) startSeedConsumers() {
+	if seed := r.Config.Seed; seed >= firstPastBoundSeed && seed < firstOperatorSeed {
+		return
+	}
+	random := simenv.NewRandom(r.Config.Seed, consumerStream)
+	for _, maxStartDelay := range []time.Duration{time.Second, r.scenario.FaultDuration} {
+		consumer, meanInterval := r.NewConsumer(), drawElement(random, 100*time.Millisecond, 500*time.Millisecond, 5*time.Second)
+		consumer.MaxSize = drawElement(random, 1, 1<<20)
+		consumer.Prefixes = drawElement(random, []string{""}, []string{""}, []string{"key-0000", "key-00014", "key-0002"})
+		var readChanges func()
+		readChanges = func() {
+			consumer.StartRead(r.drawRunningNode(random), func(bool, error) { r.workload.schedule(drawInterval(random, meanInterval), readChanges) })
+		}
+		r.workload.schedule(simenv.DrawDuration(random, 0, maxStartDelay), readChanges)
+	}
+}
+
+// requireEqualMirrors requires each consumer to end equal to the cluster, and each expiry to have a cause (C2).
+func (r *seedRun) requireEqualMirrors() {
+	r.waitForCalls()
+	r.RunFor(time.Millisecond)
+	deadline := r.Now() + progressTimeout
+	for _, consumer := range r.consumers {
+		r.retryUntil(deadline, "a mirror did not become equal to the cluster", consumer.CompareWithCluster)
+		r.faults.counts[feedChangeCount] += consumer.ChangeCount
+		r.faults.counts[feedCurrentKeyCount] += consumer.CurrentKeyCount
+		r.faults.counts[feedExpiryCount] += len(consumer.Expiries)
+		for _, expiry := range consumer.Expiries {
+			if !r.mayExpireCursor(expiry) {
+				r.Fail(fmt.Errorf("a cursor has expired within the retention, and without a reset or full disks: %w", expiry))
+			}
+		}
+	}
+}
+
+func (f *faultInjector) countWrongClockMajority() {
+	nodes := f.cluster.ListNodes()
+	nodeCount := len(nodes)
+	if right := slices.DeleteFunc(nodes, func(id wire.NodeID) bool {
+		return f.cluster.GetMachine(id).ClockOffset.Abs() > wire.DefaultFeedRetention/2
+	}); 2*len(right) <= nodeCount {
+		f.counts[wrongClockMajorityCount]++
+	}
+}
+
+func (r *seedRun) mayExpireCursor(cause error) bool {
+	switch {
+	case r.Config.Seed >= firstOperatorSeed:
+		return true
+	case errors.Is(cause, api.ErrCursorReset):
+		return false
+	}
+	return r.Config.Settings.FeedRetention < time.Hour || r.faults.counts[wrongClockMajorityCount] > 0 || r.Config.Tuning.SkipsValueRetention && errors.Is(cause, api.ErrChangeLost)
 }

@@ -20,6 +20,7 @@ const (
 	zoneStream
 	feedStream
 	followerRandomStream
+	consumerStream
 )
 
 // From firstLargeBudgetSeed on, recent holds many records through rotations, snapshots and relocations. Such a

@@ -78,7 +78,8 @@ func RunSeed(seed uint64, options Options) (Report, error) {
 	}
 	run.faults.upgrader = startUpgrader(run.faults, drawn.FaultDuration)
 	run.startSeedFollowers()
-	phases := []func(){run.runFaultPhase, run.requireProgress, run.requireAdoption, run.readAllKeys, run.requireCurrentFollowers, run.waitForCalls}
+	run.startSeedConsumers()
+	phases := []func(){run.runFaultPhase, run.requireProgress, run.requireAdoption, run.readAllKeys, run.requireCurrentFollowers, run.requireEqualMirrors, run.waitForCalls}
 	if seed >= firstOperatorSeed {
 		phases[0] = run.runOperatorPhase
 	} else if seed >= firstPastBoundSeed {

@@ -41,10 +41,11 @@ func (n *Node) startRefill(genesis *wire.Genesis) error {
 		}
 	}
 	startedWithNewDisk := n.hasNewDisk
-	n.refiller.OnRefilled = n.markRefilled
+	n.refiller.OnRefilled, n.refiller.OnShardRefilled = n.markRefilled, n.feed.RefillShard
 	n.verifier.StartVerification()
 	n.AddReporter(func(report *wire.NodeReport) {
-		report.HasNewDisk, report.RefillingShards = startedWithNewDisk, n.refiller.ListRefillingShards()
+		shards := slices.Sorted(slices.Values(slices.Concat(n.refiller.ListRefillingShards(), n.feed.ListPendingShards())))
+		report.HasNewDisk, report.RefillingShards = startedWithNewDisk, slices.Compact(shards)
 		report.IsRefilling = len(report.RefillingShards) > 0 || n.hasMembershipOfOtherDisk()
 	})
 	return nil

@@ -1,17 +1,10 @@
-// Package feed keeps and serves the change feed. The state machine numbers each shard's changes, and holds the newest in
-// its tail (index.ChangeLog). The Keeper of the shard's leader moves them to segments in the p-store, and expires
-// them. A Reader on any node answers a consumer, whose cursor is its only state.
 package feed
 
 import (
-	"encoding/binary"
 	"math"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
-	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
-	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -25,81 +18,65 @@ const (
 	maxSizeFactor   = 16
 	// maxSegmentsPerUpdate bounds the puts that a leader runs at a time.
 	maxSegmentsPerUpdate = 8
-	// segmentCopyCount is the number of a value's copies that an insider cannot locate. A segment has no other copies.
-	segmentCopyCount = 8
-	// planInterval is the least time between two passes over a shard's log, and failureBackoff that after a failure.
-	planInterval   = 50 * time.Millisecond
-	failureBackoff = 500 * time.Millisecond
-	// stepTimeout bounds each get, put and proposal.
-	stepTimeout = 3 * time.Second
+	// planInterval is the least time between two passes over a shard's log.
+	planInterval = 50 * time.Millisecond
 	// An update that only expires changes waits until the oldest is overdue by the retention over expirySlackDivisor.
 	expirySlackDivisor = 16
 	// shortageRetention lets a consumer that has caught up continue while disks are nearly full.
 	shortageRetention = 10 * time.Second
 )
 
-// services is what the parts of this package need of their node.
-type services struct {
-	endpoint  *rpc.Endpoint
-	directory *directory.Directory
-	objects   *pstore.Store
-	groups    *groupclient.Client
-}
-
-func (s *services) newOperation(shard wire.ShardID) pstore.Operation {
-	return pstore.Operation{Shard: shard, Class: wire.ClassMaintenance, Deadline: s.endpoint.Clock.Now() + stepTimeout}
-}
-
-// Keeper maintains the change logs of the shards that this node leads. No write waits for it: if it falls behind, the
-// state machine drops the oldest changes.
-type Keeper struct {
+// keeper moves the tails of the shards that this node leads to segments, and expires their changes. No write waits
+// for it: if it falls behind, the state machine drops the oldest changes.
+type keeper struct {
 	services
 	segmentSize int
 	// nextPlanAt is indexed by shard. It is the maximum duration while an update of that shard is running.
 	nextPlanAt []time.Duration
 }
 
-// NewKeeper returns a keeper whose least segment has about segmentSize bytes.
-func NewKeeper(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, groups *groupclient.Client, segmentSize int) *Keeper {
-	return &Keeper{services: services{endpoint, shards, objects, groups}, segmentSize: segmentSize, nextPlanAt: make([]time.Duration, shards.GetShardCount()+1)}
-}
-
-// Schedule starts the update that is due in a shard that this node leads.
-func (k *Keeper) Schedule(state *index.State) {
-	shard, log, now := state.Shard, state.GetChangeLog(), k.endpoint.Clock.Now()
-	if now < k.nextPlanAt[shard] || log.GetSegmentCount() == 0 && log.GetTailSize() == 0 || k.directory.Catalog.Version < state.Metadata.CatalogVersion {
+func (k *keeper) schedule(state *index.State) {
+	shard, now := state.Shard, k.endpoint.Clock.Now()
+	if now < k.nextPlanAt[shard] {
 		return
 	}
 	k.nextPlanAt[shard] = now + planInterval
-	retention := k.directory.Catalog.Settings.GetFeedRetention()
-	if k.objects.IsSpaceShort() {
-		retention = min(retention, shortageRetention)
-	}
-	var expiredSequence uint64
-	isOverdue := false
-	if k.endpoint.HasClusterTime() {
-		expiredSequence, isOverdue = findExpiredChanges(log, k.endpoint.GetTimestamp(), retention)
-	}
-	u := &update{services: k.services, shard: shard, body: wire.FeedUpdate{
-		Generation: state.GetChangePosition().Generation, ExpiredSequence: expiredSequence, CatalogVersion: max(1, k.directory.Catalog.Version),
-	}}
+	expiredSequence, isOverdue := k.findExpiredChanges(state.GetChangeLog())
 	runs := k.selectRuns(state)
 	if len(runs) == 0 && !isOverdue {
 		return
 	}
 	k.nextPlanAt[shard] = math.MaxInt64
-	u.storeRuns(runs, func(isStored bool) {
-		u.commit(isOverdue, func(isCommitted bool) {
-			if k.nextPlanAt[shard] = 0; !isStored || !isCommitted {
+	u, segments := k.newUpdate(state), make([]wire.Segment, len(runs))
+	rpc.RunParallel(len(runs), len(runs), func(index int, done func(error)) {
+		u.putSegment(runs[index], func(segment wire.Segment, err error) {
+			segments[index] = segment
+			done(err)
+		})
+	}, func(err error) {
+		if u.body.ExpiredSequence = expiredSequence; err == nil {
+			u.body.Segments = segments
+		} else {
+			for index := range segments {
+				k.objects.DeleteLater(shard, &segments[index].Object)
+			}
+		}
+		u.commit(func(isCommitted bool) {
+			if k.nextPlanAt[shard] = 0; err != nil || !isCommitted {
 				k.nextPlanAt[shard] = k.endpoint.Clock.Now() + failureBackoff
 			}
 		})
 	})
 }
 
-// findExpiredChanges returns the wire.FeedUpdate.ExpiredSequence at the time now, and whether it needs an update of its own.
-func findExpiredChanges(log *index.ChangeLog, now wire.Timestamp, retention time.Duration) (expiredSequence uint64, isOverdue bool) {
-	isExpired := true
+// findExpiredChanges returns the wire.FeedUpdate.ExpiredSequence of the present, and whether it needs an update of its own.
+func (k *keeper) findExpiredChanges(log *index.ChangeLog) (expiredSequence uint64, isOverdue bool) {
+	now, retention := k.endpoint.GetTimestamp(), k.directory.Catalog.Settings.GetFeedRetention()
+	if k.objects.IsSpaceShort() {
+		retention = min(retention, shortageRetention)
+	}
+	// One wrong clock must not expire the feed.
+	isExpired := k.endpoint.HasClusterTime()
 	inspect := func(sequence uint64, changedAt wire.Timestamp) bool {
 		if isExpired = isExpired && changedAt.IsOutsideRetention(now, retention); isExpired {
 			expiredSequence, isOverdue = sequence, isOverdue || changedAt.IsOutsideRetention(now, retention+retention/expirySlackDivisor)
@@ -113,9 +90,13 @@ func findExpiredChanges(log *index.ChangeLog, now wire.Timestamp, retention time
 
 // selectRuns returns the oldest changes of the tail, in runs that each fill a segment. They end before the first fresh
 // value that is still current, because a value offload will store that anyway, unless the tail is too long to wait.
-func (k *Keeper) selectRuns(state *index.State) (runs [][]wire.Change) {
+func (k *keeper) selectRuns(state *index.State) (runs [][]wire.Change) {
 	log := state.GetChangeLog()
 	segmentSize, remainingSize := k.segmentSize*min(maxSizeFactor, 1+log.GetSegmentCount()/rowsPerSizeStep), log.GetTailSize()
+	if log.TailDependsOnLeavingNodes(k.directory.Catalog.Roster.Holders) {
+		// The mover replaces only segments, so this one need not be full.
+		return [][]wire.Change{listOldestChanges(log, k.segmentSize*maxSizeFactor)}
+	}
 	if remainingSize-state.GetFreshSize() < segmentSize {
 		return nil
 	}
@@ -135,79 +116,11 @@ func (k *Keeper) selectRuns(state *index.State) (runs [][]wire.Change) {
 	return runs
 }
 
-// update prepares and commits one wire.FeedUpdate.
-type update struct {
-	services
-	shard wire.ShardID
-	body  wire.FeedUpdate
-	// copySequences covers every copy that body lists for the first time.
-	copySequences []wire.CopySequence
-}
-
-// storeRuns adds a segment for each of runs, or none if one fails.
-func (u *update) storeRuns(runs [][]wire.Change, done func(isStored bool)) {
-	segments := make([]wire.Segment, len(runs))
-	rpc.RunParallel(len(runs), len(runs), func(index int, done func(error)) {
-		u.putSegment(runs[index], func(segment wire.Segment, err error) {
-			segments[index] = segment
-			done(err)
-		})
-	}, func(err error) {
-		if err == nil {
-			u.body.Segments = append(u.body.Segments, segments...)
-		} else {
-			for index := range segments {
-				u.objects.DeleteLater(u.shard, &segments[index].Object)
-			}
-		}
-		done(err == nil)
+// listOldestChanges returns the start of the tail, until it reaches size bytes.
+func listOldestChanges(log *index.ChangeLog, size int) (changes []wire.Change) {
+	log.AscendTail(0, func(change wire.Change) bool {
+		changes, size = append(changes, change), size-index.GetChangeSize(&change)
+		return size > 0
 	})
-}
-
-// putObject stores data under a random name, so that nobody can compute any of its holders.
-func (u *update) putObject(data []byte, done func(*wire.Reference, error)) {
-	name := string(binary.BigEndian.AppendUint64(nil, u.endpoint.Random.Uint64()))
-	operation := u.newOperation(u.shard)
-	operation.MaxCopyCount = segmentCopyCount
-	u.objects.Put(operation, name, data, func(reference *wire.Reference, sequences []wire.CopySequence, err error) {
-		if err == nil {
-			u.copySequences = append(u.copySequences, sequences...)
-		}
-		done(reference, err)
-	})
-}
-
-func (u *update) putSegment(changes []wire.Change, done func(wire.Segment, error)) {
-	u.putObject(index.EncodeSegment(changes), func(reference *wire.Reference, err error) {
-		if err != nil {
-			done(wire.Segment{}, err)
-		} else {
-			done(describeSegment(reference, changes), nil)
-		}
-	})
-}
-
-// describeSegment returns the row of the object that holds changes.
-func describeSegment(object *wire.Reference, changes []wire.Change) wire.Segment {
-	last := &changes[len(changes)-1]
-	segment := wire.Segment{FirstSequence: changes[0].Sequence, LastSequence: last.Sequence, LastTime: last.Time, Object: *object, OldestEpoch: object.Epoch}
-	for index := range changes {
-		if value := changes[index].Record.Value; value != nil {
-			segment.OldestEpoch = min(segment.OldestEpoch, value.Epoch)
-		}
-	}
-	return segment
-}
-
-// commit proposes the update if it has a segment, or if isOverdue. The state machine reports a segment that it rejects
-// as superseded, and the watermark collects one whose proposal is lost.
-func (u *update) commit(isOverdue bool, done func(isCommitted bool)) {
-	if len(u.body.Segments) == 0 && !isOverdue {
-		done(false)
-		return
-	}
-	command := wire.Command{Body: &u.body, CopySequences: pstore.CompactCopySequences(u.copySequences)}
-	u.groups.Propose(u.shard, wire.ClassMaintenance, command, u.newOperation(u.shard).Deadline, func(result wire.Result, err error) {
-		done(err == nil && result.Status == wire.StatusApplied)
-	})
+	return changes
 }

@@ -18,8 +18,8 @@ const (
 	typicalPageValueSize = 64 << 10
 )
 
-// ServeChanges makes this node answer a wire.ChangesRequest for its groups, from memory.
-func ServeChanges(endpoint *rpc.Endpoint, store *tstore.Store) {
+// serveChanges makes this node answer a wire.ChangesRequest for its groups, from memory.
+func serveChanges(endpoint *rpc.Endpoint, store *tstore.Store) {
 	rpc.Handle(endpoint, func(caller rpc.Caller, request *wire.ChangesRequest) {
 		store.ServeBehindBarrier(caller, request.Group, func(state *index.State) {
 			if state.Shard == wire.SystemShard || store.IsClosedByDivergence(state) {

@@ -5,9 +5,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -31,11 +29,6 @@ const (
 
 // Reader answers the consumers of the change feed. It keeps nothing between two requests, and no write waits for it.
 type Reader struct{ services }
-
-// NewReader returns a reader for any node.
-func NewReader(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, groups *groupclient.Client) *Reader {
-	return &Reader{services{endpoint, shards, objects, groups}}
-}
 
 // requestContext is what the shards of one request share.
 type requestContext struct {
@@ -175,30 +168,6 @@ func (r *shardRead) loadSegments(segments []wire.Segment) {
 		} else {
 			r.getValues()
 		}
-	})
-}
-
-// loadSegment fails with api.ErrChangeLost or api.ErrUnavailable.
-func (s *services) loadSegment(operation pstore.Operation, segment *wire.Segment, done func([]wire.Change, error)) {
-	s.getObject(operation, &segment.Object, func(data []byte, err error) {
-		if err != nil {
-			done(nil, err)
-		} else if changes, err := index.DecodeSegment(segment, data); err != nil {
-			s.endpoint.Logger.Error("a segment of the change feed is unreadable", "shard", operation.Shard, "error", err)
-			done(nil, api.ErrChangeLost)
-		} else {
-			done(changes, nil)
-		}
-	})
-}
-
-// getObject fails with api.ErrChangeLost or api.ErrUnavailable.
-func (s *services) getObject(operation pstore.Operation, object *wire.Reference, done func([]byte, error)) {
-	s.objects.GetUnlessLost(operation, object, func(data []byte, isLost bool, err error) {
-		if isLost {
-			err = api.ErrChangeLost
-		}
-		done(data, err)
 	})
 }
 

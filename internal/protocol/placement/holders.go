@@ -164,6 +164,15 @@ func (s *HolderSet) GetReportedCopyCount(holders []wire.NodeID) int {
 	return count
 }
 
+// HasLeavingNodes reports that a node is being removed.
+func (s *HolderSet) HasLeavingNodes() bool { return len(s.leavingZones) > 0 }
+
+// DependsOnLeavingNodes reports that the nodes that stay, absent or not, have no majority of an object's copies.
+func (s *HolderSet) DependsOnLeavingNodes(holders wire.Holders) bool {
+	nodes := holders.GetNodes()
+	return s.withAbsent.countOutsideZone(nodes, 0) < GetMajority(min(len(nodes), s.withAbsent.TargetCount))
+}
+
 // GetMinCopyCount returns the least GetReportedCopyCount of the values of records, or TargetCount if none has a reference.
 func (s *HolderSet) GetMinCopyCount(records []wire.Record) int {
 	count := s.TargetCount

@@ -65,6 +65,8 @@ type scan struct {
 type Refiller struct {
 	// OnRefilled runs when no shard needs a refill any more. It must be set before the first refill ends.
 	OnRefilled func()
+	// OnShardRefilled runs before that, for each shard.
+	OnShardRefilled func(wire.ShardID)
 
 	endpoint  *rpc.Endpoint
 	directory *directory.Directory
@@ -276,6 +278,7 @@ func (r *Refiller) finishScan(s *scan) {
 func (r *Refiller) finishRefill(shard wire.ShardID) {
 	r.objects.EndRefill(shard)
 	r.stall.removeShard(shard)
+	r.OnShardRefilled(shard)
 	if r.refillCount--; r.refillCount == 0 {
 		r.endpoint.Logger.Info("the data directory has been refilled")
 		r.OnRefilled()

@@ -53,6 +53,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		s.describePlacements(status, g.descriptor, state)
 		status.IsFull, status.HasDrainingPredecessor = state.IsFull(), s.directory.Catalog.Roster.HasDrainingNode(g.descriptor.PredecessorNodes)
 		status.Copies = state.GetCopyShortfall(s.directory.Catalog.Roster.Holders).GetSummary()
+		status.Copies.UncountedPageCount += state.GetChangeLog().CountPendingMoves(s.directory.Catalog.Roster.Holders)
 		g.findActiveMembers(func(active []wire.NodeID) {
 			status.ActiveMembers = active
 			caller.Reply(status)

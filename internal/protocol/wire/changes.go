@@ -58,7 +58,7 @@ type Segment struct {
 	Object   Reference
 	// OldestEpoch is the least epoch of Object and of the values that it refers to.
 	OldestEpoch Epoch
-	// CountedVersion, unless zero, is a version of the roster in which those objects had enough copies on active nodes.
+	// CountedVersion, unless zero, is a version of the holder set in which no reachable one of them depended on leaving nodes.
 	CountedVersion Version
 }
 

@@ -141,7 +141,8 @@ type CopySummary struct {
 	MinCopyCount int
 	// UnderReplicatedPageCount counts the pages whose key range has an object with too few copies.
 	UnderReplicatedPageCount int
-	// UncountedPageCount counts the pages that were not counted since a node last left or returned.
+	// UncountedPageCount counts the pages that were not counted since a node last left or returned. During a removal, it
+	// also counts such segments of the change feed.
 	UncountedPageCount int
 }
 
