@@ -37,6 +37,7 @@ type receivedRequest struct {
 	index, node     int
 	method, writeID string
 	receivedAt      time.Time
+	body            []byte
 }
 
 // behaviour responds to one request.
@@ -45,8 +46,8 @@ type behaviour func(http.ResponseWriter, *http.Request)
 func startFakeNetwork(t *testing.T, nodeCount int, script func(receivedRequest) behaviour) *fakeNetwork {
 	network := &fakeNetwork{accepted: make(chan net.Conn), closed: make(chan struct{}), readTimeout: 2 * time.Second}
 	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		_, _ = io.Copy(io.Discard, request.Body)
-		received := receivedRequest{method: request.Method, writeID: request.Header.Get(publicapi.WriteIDHeader), receivedAt: time.Now()}
+		body, _ := io.ReadAll(request.Body)
+		received := receivedRequest{method: request.Method, writeID: request.Header.Get(publicapi.WriteIDHeader), receivedAt: time.Now(), body: body}
 		_, _ = fmt.Sscanf(request.Host, "node%d", &received.node)
 		network.mutex.Lock()
 		received.index = len(network.requests)

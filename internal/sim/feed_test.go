@@ -99,10 +99,17 @@ func TestLostSegmentIsAnErrorAndNoGap(t *testing.T) {
 
 // The import takes its version before the cursor starts, and commits it before or after the scan has passed its key.
 func TestImportOfAnEarlierVersionAppearsOnce(t *testing.T) {
-	for name, isScanned := range map[string]bool{"before the scan": false, "after the scan": true} {
+	for name, readCount := range map[string]int{"before the scan": 0, "behind the scan": 1, "after the scan": 20} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, newFeedConfig())
+			config := newFeedConfig()
+			config.Tuning.PageSize = 512
+			f := startFixture(t, config)
+			for key := range history.KeyIndex(20) {
+				f.save(f.NewPut(10+key, objectSize))
+			}
+			f.flush()
 			via, consumer := f.getNonMembers()[0], f.NewConsumer()
+			consumer.MaxSize = 1
 			proposals := dropMessages(f, func(_ message, request *wire.ProposeRequest) bool {
 				return request.Command.GetKind() == wire.KindImportSwap
 			})
@@ -113,16 +120,17 @@ func TestImportOfAnEarlierVersionAppearsOnce(t *testing.T) {
 			_, err := consumer.Read(via)
 			startVersion := consumer.GetCursor(dataShard).StartVersion
 			f.require(err == nil && consumer.CurrentKeyCount == 0, "the first read returned %d keys and %v, expected only a position", consumer.CurrentKeyCount, err)
-			if isScanned {
-				f.requireMirror(consumer)
+			for range readCount {
+				_, err = consumer.Read(via)
 			}
+			f.require(err == nil && consumer.GetCursor(dataShard).IsScanning == (readCount <= 1), "the reads returned %v and the cursor %+v", err, consumer.GetCursor(dataShard))
 			f.releaseMessages(proposals)
 			_, err = imported.wait(f)
 			f.require(err == nil && f.getEntry(5).Version <= startVersion, "the import returned %v, with version %d after the start at %d", err, f.getEntry(5).Version, startVersion)
 			f.save(f.NewDelete(6))
 			f.requireMirror(consumer)
 			changes := consumer.ListChanges(5)
-			f.require(len(changes) == 1 && changes[0].IsCurrentKey != isScanned, "the imported key has the changes %+v", changes)
+			f.require(len(changes) == 1 && changes[0].IsCurrentKey == (readCount == 0), "the imported key has the changes %+v", changes)
 		})
 	}
 }
@@ -229,7 +237,8 @@ func TestFeedSurvivesTheReplacementOfEachDisk(t *testing.T) {
 	config.NodeCount = 5
 	f := startFixture(t, config)
 	consumer := f.startConsumer()
-	changeCount := f.supersedeValues() + len(f.putKeys(1, objectSize))
+	// The tail has a superseded value too.
+	changeCount := f.supersedeValues() + len(f.putKeys(1, objectSize)) + len(f.putKeys(1, objectSize))
 	for _, node := range f.ListNodes() {
 		f.restartWithEmptyDisks(node)
 		f.rotate(2)
