@@ -33,6 +33,7 @@ var (
 	costStoredCount   = flag.Int("cost.stored", 200_000, "the limit on the keys that one shard stores")
 	costSecondCount   = flag.Int("cost.seconds", 20, "the virtual duration of the attack")
 	costIsSlow        = flag.Bool("cost.slow", false, "pause a third of the nodes for 30% of the time")
+	costClockError    = flag.Duration("cost.clock-error", 0, "the limit on the random error of each wall clock")
 	costRoundTrip     = flag.Duration("cost.round-trip", time.Millisecond, "the round trip between nodes")
 )
 
@@ -278,6 +279,9 @@ func TestMeasureDatagrams(t *testing.T) {
 	nodes := r.ListNodes()
 	r.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
 	blocked, healthy := nodes[:len(nodes)/10], nodes[len(nodes)/10:]
+	for _, node := range nodes {
+		r.GetMachine(node).ClockOffset = simenv.DrawDuration(r.Random, 0, 2**costClockError) - *costClockError
+	}
 	if *costIsSlow {
 		r.SlowDown(slowdown.Slowdown{PausedShare: 0.3, MaxPause: 200 * time.Millisecond, SyncDelay: 100 * time.Millisecond}, time.Hour, healthy[:len(nodes)/3]...)
 	}
