@@ -34,6 +34,7 @@ var (
 	costSecondCount   = flag.Int("cost.seconds", 20, "the virtual duration of the attack")
 	costIsSlow        = flag.Bool("cost.slow", false, "pause a third of the nodes for 30% of the time")
 	costClockError    = flag.Duration("cost.clock-error", 0, "the limit on the random error of each wall clock")
+	costJitter        = flag.Duration("cost.jitter", 0, "the limit on a further random delay of each round trip")
 	costRoundTrip     = flag.Duration("cost.round-trip", time.Millisecond, "the round trip between nodes")
 )
 
@@ -282,6 +283,7 @@ func TestMeasureDatagrams(t *testing.T) {
 	for _, node := range nodes {
 		r.GetMachine(node).ClockOffset = simenv.DrawDuration(r.Random, 0, 2**costClockError) - *costClockError
 	}
+	r.Network.Conditions.Latency.Max += *costJitter / 2
 	if *costIsSlow {
 		r.SlowDown(slowdown.Slowdown{PausedShare: 0.3, MaxPause: 200 * time.Millisecond, SyncDelay: 100 * time.Millisecond}, time.Hour, healthy[:len(nodes)/3]...)
 	}

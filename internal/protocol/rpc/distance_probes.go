@@ -116,7 +116,7 @@ func (e *Endpoint) selectProbedPeers() (peers []wire.NodeID, hasLaterWork bool) 
 			if !isZoneKnown || zone.isMixed || r.measuredCount < minMeasuredCount || state != nil {
 				peers = append(peers, node.ID)
 			}
-		case state.distance > getSiteLimit(zone.minimum):
+		case state.distance > r.jitter.getSiteLimit(zone.minimum):
 			// Reads avoid this peer, so nothing else would show that it was only slow.
 			if hasLaterWork = true; now >= state.recheckAt {
 				state.postponeRecheck(now)

@@ -4,14 +4,14 @@ import "time"
 
 const (
 	// The estimate takes one sample in each jitterSampleInterval, so that one pause of this node gives few.
-	jitterSampleInterval = 50 * time.Millisecond
+	jitterSampleInterval = 10 * time.Millisecond
 	// Each sample moves the estimate by 1/jitterStepDivisor.
 	jitterStepDivisor = 8
 	// The distances that one site's peers seem to have differ by less than jittersPerSite times the jitter.
 	jittersPerSite = 4
 )
 
-// jitterEstimator follows the median by which a round trip exceeds the least one to the same peer. A minority of slow
+// jitterEstimator follows the median difference between two round trips to the same peer. A minority of slow
 // or flooded peers does not raise that.
 //
 // On slow machines, the few samples of a peer give it a distance that is only noise. Coordinators that ranked the
@@ -20,12 +20,12 @@ type jitterEstimator struct {
 	median, nextSampleAt time.Duration
 }
 
-func (e *jitterEstimator) addSample(now, excess time.Duration) {
+func (e *jitterEstimator) addSample(now, difference time.Duration) {
 	if now < e.nextSampleAt {
 		return
 	}
 	e.nextSampleAt = now + jitterSampleInterval
-	if step := e.median / jitterStepDivisor; excess > e.median {
+	if step := e.median / jitterStepDivisor; difference > e.median {
 		e.median += step
 	} else {
 		e.median -= step

@@ -27,8 +27,10 @@ type peerDistance struct {
 	// request is sent at nextMatchAt or later.
 	candidate                   time.Duration
 	candidateSince, nextMatchAt time.Duration
-	matchCount                  int32
-	isMeasured                  bool
+	// lastSample is replaced from nextComparisonAt on, which is zero before the first sample.
+	lastSample, nextComparisonAt time.Duration
+	matchCount                   int32
+	isMeasured                   bool
 }
 
 // isSameDistance reports that two round trips differ by no more than jitter.
@@ -42,6 +44,16 @@ func (p *peerDistance) hasDistance() bool { return p != nil && p.isMeasured }
 // needsConfirmation reports that further samples would soon decide on the candidate. One slow reply of a measured peer
 // is too common for that.
 func (p *peerDistance) needsConfirmation() bool { return !p.isMeasured || p.matchCount > 1 }
+
+// compareWithLastSample ignores a fall, which may only mean that the last request needed a handshake.
+func (p *peerDistance) compareWithLastSample(now, sample time.Duration) (rise time.Duration, isRise bool) {
+	if now < p.nextComparisonAt {
+		return 0, false
+	}
+	rise, isRise = sample-p.lastSample, p.nextComparisonAt != 0 && sample >= p.lastSample
+	p.lastSample, p.nextComparisonAt = sample, now+matchInterval
+	return rise, isRise
+}
 
 func (p *peerDistance) addSample(now, sample time.Duration, isQueueingCommon bool) {
 	switch {

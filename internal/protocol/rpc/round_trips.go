@@ -23,6 +23,7 @@ type RoundTrips struct {
 
 	self        wire.NodeID
 	commonDelay commonDelayEstimator
+	jitter      jitterEstimator
 	// roster is sorted by ID.
 	roster []wire.Node
 	// peers has self, and the nodes that have answered a request.
@@ -33,6 +34,8 @@ type RoundTrips struct {
 	cluster           distanceSummary
 	isSummaryOutdated bool
 	measuredCount     int
+	// summarizedSiteLimit is the limit of this node's site at the last update of the summaries.
+	summarizedSiteLimit time.Duration
 	// nearDistance is that of IsNear. It and siteCount are updated with the summaries.
 	nearDistance time.Duration
 	siteCount    int
@@ -55,18 +58,13 @@ const (
 )
 
 // summarizeDistances sorts distances, which must not be empty.
-func summarizeDistances(distances []time.Duration) distanceSummary {
+func (r *RoundTrips) summarizeDistances(distances []time.Duration) distanceSummary {
 	slices.Sort(distances)
 	last := len(distances) - 1
 	return distanceSummary{
 		minimum: distances[0], upperQuartile: distances[last-last/4], maximum: distances[last],
-		isMixed: distances[last-last/mixedShareDivisor] > getSiteLimit(distances[0]),
+		isMixed: distances[last-last/mixedShareDivisor] > r.jitter.getSiteLimit(distances[0]),
 	}
-}
-
-// getSiteLimit returns the greatest distance that counts as equal to distance when peers are compared.
-func getSiteLimit(distance time.Duration) time.Duration {
-	return distance + max(minDistance-1, distance/8)
 }
 
 func newRoundTrips(self wire.NodeID) RoundTrips {
@@ -142,7 +140,12 @@ func (r *RoundTrips) GetNthDistance(nodes []wire.NodeID, count int) time.Duratio
 
 // IsWithin reports that peer is at distance, apart from jitter, or nearer.
 func (r *RoundTrips) IsWithin(peer wire.NodeID, distance time.Duration) bool {
-	return r.GetMinDistance(peer) <= getSiteLimit(distance)
+	return r.GetMinDistance(peer) <= r.jitter.getSiteLimit(distance)
+}
+
+// SpansSites reports that the nearest count of nodes, which include this one, are not all as near as the nearest other one.
+func (r *RoundTrips) SpansSites(nodes []wire.NodeID, count int) bool {
+	return r.GetNthDistance(nodes, count) > r.jitter.getSiteLimit(r.GetNthDistance(nodes, 2))
 }
 
 // MoveNearFirst moves the near ones of nodes to the front, in their order, and returns their count. The near ones are
@@ -199,6 +202,9 @@ func (r *RoundTrips) addSample(now time.Duration, peer wire.NodeID, sample time.
 		r.peers[peer] = state
 	}
 	previous := *state
+	if rise, isRise := state.compareWithLastSample(now, sample); isRise {
+		r.addJitterSample(now, rise)
+	}
 	if state.addSample(now, sample, r.isQueueingCommon()); !state.isMeasured && r.isTypicalOfZone(peer, sample) {
 		state.setDistance(now, sample)
 	}
@@ -208,6 +214,14 @@ func (r *RoundTrips) addSample(now time.Duration, peer wire.NodeID, sample time.
 		r.commonDelay.addSample(peer, now-sample, excess)
 	}
 	return state
+}
+
+// addJitterSample also has the summaries follow the limit of a site.
+func (r *RoundTrips) addJitterSample(now, rise time.Duration) {
+	r.jitter.addSample(now, rise)
+	if r.HasDistantPeer() && !isSameDistance(r.jitter.getSiteLimit(0), r.summarizedSiteLimit) {
+		r.isSummaryOutdated = true
+	}
 }
 
 // limitDistance records that peer has answered any request after latency.
@@ -253,6 +267,7 @@ func (r *RoundTrips) updateSummaries() {
 	if !r.isSummaryOutdated {
 		return
 	}
+	r.summarizedSiteLimit = r.jitter.getSiteLimit(0)
 	var all []time.Duration
 	byZone := map[string][]time.Duration{}
 	for index := range r.roster {
@@ -263,10 +278,10 @@ func (r *RoundTrips) updateSummaries() {
 	}
 	clear(r.zones)
 	for zone, distances := range byZone {
-		r.zones[zone] = summarizeDistances(distances)
+		r.zones[zone] = r.summarizeDistances(distances)
 	}
 	if r.cluster, r.isSummaryOutdated = (distanceSummary{}), false; len(all) > 0 {
-		r.cluster = summarizeDistances(all)
+		r.cluster = r.summarizeDistances(all)
 	}
 	if r.nearDistance, r.siteCount = 0, 1; r.HasDistantPeer() {
 		nodes := wire.ListNodeIDs(r.roster)

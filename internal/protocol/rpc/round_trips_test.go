@@ -200,3 +200,32 @@ func TestRaceWaitsForTheDistanceOfTheCalledPeer(t *testing.T) {
 		}
 	}
 }
+
+func TestJitterMakesNoSites(t *testing.T) {
+	for _, latency := range []simenv.Latency{{Min: time.Millisecond, Max: 30 * time.Millisecond}, {Min: 8 * time.Millisecond, Max: 24 * time.Millisecond}} {
+		n := newSiteNetwork(t, 256, 1, 1)
+		n.Network.Conditions.Latency = latency
+		n.runWithRequests(30 * time.Second)
+		roundTrip, nodes := &n.client.RoundTrip, append([]wire.NodeID{0}, n.peers...)
+		if !roundTrip.HasDistantPeer() {
+			t.Fatalf("with latencies of %+v, no peer has a distance", latency)
+		}
+		if nearCount := roundTrip.MoveNearFirst(slices.Clone(nodes)); 100*nearCount < 99*len(nodes) || roundTrip.SpansSites(nodes, len(nodes)*3/4) {
+			t.Errorf("with latencies of %+v, only %d of %d nodes are near, or they span sites", latency, nearCount, len(nodes))
+		}
+	}
+}
+
+func TestJitterHidesOnlyTheSitesThatAreWithinIt(t *testing.T) {
+	n := newSiteNetwork(t, 60, 3, 3)
+	n.RunFor(3 * time.Second)
+	normal := n.Network.Conditions
+	n.Network.Conditions.Latency.Max = 40 * time.Millisecond
+	n.runWithRequests(10 * time.Second)
+	if roundTrip := &n.client.RoundTrip; !roundTrip.IsNear(1) || roundTrip.IsNear(2) {
+		t.Errorf("IsNear is %t at 30 ms and %t at 150 ms, expected true and false", roundTrip.IsNear(1), roundTrip.IsNear(2))
+	}
+	n.Network.Conditions = normal
+	n.runWithRequests(5 * time.Second)
+	n.requireSiteDistances(t)
+}

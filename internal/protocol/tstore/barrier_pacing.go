@@ -84,14 +84,14 @@ func (q *readQueue) paceBarriers(reader Reader) {
 		batcher.Interval = max(time.Duration(peerCount*len(q.nodes))*barrierIntervalPerPeer, minLocalBarrierInterval, getDistantBarrierInterval(distance))
 		return
 	}
-	intervalPerPeer := barrierIntervalPerPeer
-	if distance == 0 {
+	intervalPerPeer, spansSites := barrierIntervalPerPeer, q.endpoint.RoundTrip.SpansSites(q.nodes, q.majority)
+	if !spansSites {
 		intervalPerPeer = max(intervalPerPeer, roundTrip.GetMean()/peersPerRoundTrip)
 	}
 	interval := min(max(time.Duration(peerCount)*intervalPerPeer, minBarrierInterval), maxBarrierInterval)
 	interval = min(interval*time.Duration(max(1, reader.SlotWidth)), maxWideSlotBarrierInterval)
 	// A read across sites has no time to spare.
-	if sharingInterval := getSharingInterval(q.readerRate.peakCount, peerCount); distance == 0 && sharingInterval > minBarrierInterval {
+	if sharingInterval := getSharingInterval(q.readerRate.peakCount, peerCount); !spansSites && sharingInterval > minBarrierInterval {
 		batcher.IdleDelay, batcher.MaxRunning = sharingInterval, min(batcher.MaxRunning, maxRunningBusyBarriers)
 	}
 	// Queues in the network lengthen the interval, so that congestion lowers the cost of a read. A mean of up to twice

@@ -55,7 +55,7 @@ func (s *outageSampler) scheduleSamples() {
 	if now < s.nextPeriodAt || s.majority*maxBlockedDivisor > s.endpoint.GetRosterSize() {
 		return
 	}
-	if spansSites := s.endpoint.RoundTrip.GetNthDistance(s.nodes, len(s.nodes)*3/4) > 0; spansSites {
+	if s.endpoint.RoundTrip.SpansSites(s.nodes, len(s.nodes)*3/4) {
 		s.nextPeriodAt = now + samplePeriod
 		for range samplesPerPeriod {
 			s.endpoint.Clock.RunAfter(s.endpoint.DrawDuration(samplePeriod), s.takeSample)
