@@ -17,7 +17,7 @@ const (
 	// minMeasuredCount random peers show whether a cluster without zones has several sites.
 	minMeasuredCount = 16
 	// On slow machines most first samples look like a distance, and thousands of peers would keep every round full. So
-	// probes have a budget, which only a measured distance refills fast: enough for a mixed zone with few distant peers.
+	// probes have a budget, which only a peer at another site refills fast: enough for a mixed zone with few distant peers.
 	probesPerSecond, probesPerDistance, maxProbeBalance = 1, 2 * mixedShareDivisor, 128
 )
 
@@ -47,7 +47,7 @@ func (e *Endpoint) observeRoundTrip(peer wire.NodeID, sample time.Duration) {
 	p, r := &e.prober, &e.RoundTrip
 	wasMeasured := r.peers[peer].hasDistance()
 	state := r.addSample(e.Clock.Now(), peer, sample)
-	if !wasMeasured && state.distance > 0 {
+	if !wasMeasured && state.distance > r.jitter.getSiteLimit(r.cluster.minimum) {
 		p.budget.RecordCall()
 	}
 	isUnconfirmed := state.needsConfirmation() && !r.isQueueingCommon()
@@ -80,7 +80,7 @@ func (e *Endpoint) scheduleProbes() {
 
 func (e *Endpoint) runProbeRound() {
 	p, r := &e.prober, &e.RoundTrip
-	r.updateSummaries()
+	r.updateSummaries(e.Clock.Now())
 	peers, hasLaterWork := e.selectProbedPeers()
 	for _, peer := range peers {
 		p.budget.RecordRepeat()
@@ -89,7 +89,7 @@ func (e *Endpoint) runProbeRound() {
 	if p.timer, p.interval = nil, min(2*p.interval, maxProbeInterval); p.hasReply {
 		p.hasReply, p.interval = false, minProbeInterval
 	}
-	if hasLaterWork || len(peers) > 0 {
+	if hasLaterWork || len(peers) > 0 || r.isSummaryOutdated {
 		p.timer = e.Clock.RunAfter(p.interval, e.runProbeRound)
 	}
 }

@@ -35,7 +35,7 @@ type RoundTrips struct {
 	isSummaryOutdated bool
 	measuredCount     int
 	// summarizedSiteLimit is the limit of this node's site at the last update of the summaries.
-	summarizedSiteLimit time.Duration
+	summarizedSiteLimit, nextSummaryAt time.Duration
 	// nearDistance is that of IsNear. It and siteCount are updated with the summaries.
 	nearDistance time.Duration
 	siteCount    int
@@ -262,11 +262,14 @@ func (r *RoundTrips) recordChange(peer wire.NodeID, previous peerDistance, state
 	r.isSummaryOutdated = r.HasDistantPeer()
 }
 
-// updateSummaries takes time in proportion to the roster, so its caller limits its rate.
-func (r *RoundTrips) updateSummaries() {
-	if !r.isSummaryOutdated {
+// updateSummaries takes time in proportion to the roster. It waits longer the more peers are measured, each of which
+// then changes less.
+func (r *RoundTrips) updateSummaries(now time.Duration) {
+	const intervalPerMeasuredPeer = time.Millisecond
+	if !r.isSummaryOutdated || now < r.nextSummaryAt {
 		return
 	}
+	r.nextSummaryAt = now + time.Duration(r.measuredCount)*intervalPerMeasuredPeer
 	r.summarizedSiteLimit = r.jitter.getSiteLimit(0)
 	var all []time.Duration
 	byZone := map[string][]time.Duration{}
