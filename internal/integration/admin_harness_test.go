@@ -29,7 +29,11 @@ type testCluster struct {
 
 // createCluster initializes the directories of nodeCount nodes, and passes flags to "cluster init".
 func createCluster(t *testing.T, nodeCount int, flags ...string) *testCluster {
-	c := &testCluster{t: t, directory: t.TempDir(), basePort: findFreePorts(t, 3*max(nodeCount, maxTestNodeCount))}
+	return createClusterAt(t, findFreePorts(t, 3*max(nodeCount, maxTestNodeCount)), nodeCount, flags...)
+}
+
+func createClusterAt(t *testing.T, basePort, nodeCount int, flags ...string) *testCluster {
+	c := &testCluster{t: t, directory: t.TempDir(), basePort: basePort}
 	roster := ""
 	for slot := range nodeCount {
 		roster += c.initializeNode(slot)

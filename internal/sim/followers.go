@@ -14,10 +14,11 @@ import (
 const (
 	// followerSweepInterval is the granularity with which followers notice a silent node.
 	followerSweepInterval = 100 * time.Millisecond
-	// A follower leaves a node that has sent no proof for maxFollowerSilence.
-	maxFollowerSilence = 2500 * time.Millisecond
-	// A follower reconnects after a random delay of up to reconnectDelay, which doubles with each failure up to maxReconnectDelay.
-	reconnectDelay, maxReconnectDelay = 500 * time.Millisecond, 4 * time.Second
+	// These are the times of the Go client. A follower reconnects up to MaxReconnectJitter after its stream has ended, or its
+	// proof has expired. While no node admits it, the interval between its attempts grows by attemptIntervalFactor.
+	MaxReconnectJitter                     = time.Second
+	minAttemptInterval, maxAttemptInterval = 500 * time.Millisecond, 5 * time.Second
+	attemptIntervalFactor                  = 1.2
 )
 
 // FollowerSet runs the apps that follow keys, and checks what they get. It fails the cluster for a violation of W1 or W2.
@@ -42,8 +43,9 @@ type Follower struct {
 	RecordsHistory bool
 	// IsPinned makes the follower stay disconnected once its stream has ended. OmitsResume makes it send only its versions.
 	IsPinned, OmitsResume bool
-	// Client is its address.
-	Client uint64
+	// Client and ConnectionSize are those of api.WatchRequest.
+	Client         uint64
+	ConnectionSize int
 	// ChangeCount and ProofCount count its events. EndError is the last refusal or end of a stream.
 	ChangeCount, ProofCount int
 	EndError                error
@@ -52,8 +54,8 @@ type Follower struct {
 	keys   []followedKey
 	resume []byte
 	// stream is nil while the follower waits to reconnect.
-	stream       *followerStream
-	failureCount int
+	stream          *followerStream
+	attemptInterval time.Duration
 	// currentAsOf is the time that its last proof names.
 	currentAsOf time.Duration
 }
@@ -65,8 +67,8 @@ type followerStream struct {
 	// startIndex identifies the process. stop is nil until that has admitted the stream.
 	startIndex int
 	stop       func()
-	// startedAt is when the process got the request. heardAt is the time of the request or of the last proof.
-	startedAt, heardAt time.Duration
+	// startedAt is when the process got the request, and negative once an event was lost. The follower leaves at deadline.
+	startedAt, deadline time.Duration
 }
 
 // StartFollowers returns the cluster's only FollowerSet. It sees the writes that are acknowledged from now on.
@@ -78,7 +80,7 @@ func (c *Cluster) StartFollowers() *FollowerSet {
 
 // AddFollower returns a disconnected follower of distinct keys, with an address of its own.
 func (s *FollowerSet) AddFollower(keys ...history.KeyIndex) *Follower {
-	f := &Follower{set: s, Client: uint64(len(s.followers)), keys: make([]followedKey, len(keys))}
+	f := &Follower{set: s, Client: uint64(len(s.followers)), attemptInterval: minAttemptInterval, keys: make([]followedKey, len(keys))}
 	for index, key := range keys {
 		f.keys[index].timeline = s.getTimeline(key)
 	}
@@ -96,6 +98,10 @@ func (s *FollowerSet) CountCurrent() (count int) {
 	return count
 }
 
+func (s *FollowerSet) drawJitter() time.Duration {
+	return simenv.DrawDuration(s.random, 0, MaxReconnectJitter)
+}
+
 func (s *FollowerSet) sweepFollowers() {
 	c := s.cluster
 	for _, f := range s.followers {
@@ -103,9 +109,10 @@ func (s *FollowerSet) sweepFollowers() {
 		case stream == nil:
 		case !stream.hasProcess() && stream.isReachable():
 			f.handleFailure(ErrConnectionLost)
-		case c.Now()-stream.heardAt > maxFollowerSilence && !f.IsPinned:
+		case c.Now() >= stream.deadline && !f.IsPinned:
 			s.SilentCount++
-			f.handleFailure(ErrNoAnswer)
+			f.EndError = ErrNoAnswer
+			f.Reconnect()
 		}
 	}
 	c.Schedule(followerSweepInterval, s.sweepFollowers)
@@ -129,7 +136,8 @@ func (f *Follower) Reconnect() { f.Connect(wire.NodeID(f.set.random.IntN(len(f.s
 func (f *Follower) Connect(via wire.NodeID) {
 	f.Disconnect()
 	target := f.set.cluster.nodes[via]
-	stream := &followerStream{follower: f, via: via, startIndex: target.startIndex, heardAt: f.set.cluster.Now()}
+	stream := &followerStream{follower: f, via: via, startIndex: target.startIndex, deadline: f.set.cluster.Now() + f.attemptInterval}
+	f.attemptInterval = min(time.Duration(float64(f.attemptInterval)*attemptIntervalFactor), maxAttemptInterval)
 	if f.stream = stream; stream.isReachable() {
 		target.machine.Submit(stream.startWatch)
 	}
@@ -148,9 +156,7 @@ func (f *Follower) handleFailure(err error) {
 	if f.EndError = err; f.IsPinned {
 		return
 	}
-	delay := simenv.DrawDuration(f.set.random, 0, min(reconnectDelay<<min(f.failureCount, 8), maxReconnectDelay))
-	f.failureCount++
-	f.set.cluster.Schedule(delay, func() {
+	f.set.cluster.Schedule(f.attemptInterval-minAttemptInterval+f.set.drawJitter(), func() {
 		if f.stream == nil {
 			f.Reconnect()
 		}
@@ -179,7 +185,7 @@ func (s *followerStream) startWatch() {
 	if f.stream != s {
 		return
 	}
-	request := api.WatchRequest{Keys: make([]api.WatchedKey, len(f.keys)), Client: f.Client, Follower: s}
+	request := api.WatchRequest{Keys: make([]api.WatchedKey, len(f.keys)), Client: f.Client, ConnectionSize: f.ConnectionSize, Follower: s}
 	s.startedAt = set.cluster.Now()
 	for index := range f.keys {
 		key := &f.keys[index]
@@ -197,6 +203,7 @@ func (s *followerStream) startWatch() {
 		f.handleFailure(err)
 	} else {
 		set.OpenedCount++
+		s.deadline = s.startedAt + maxProofAge + set.drawJitter()
 	}
 }
 
@@ -213,7 +220,8 @@ func (s *followerStream) HandleCurrent(proof api.WatchProof) {
 	if f := s.follower; s.isHeard() {
 		f.checkProof(s.startedAt + proof.AsOf)
 		f.ProofCount++
-		f.resume, f.failureCount, f.currentAsOf, s.heardAt = append(f.resume[:0], proof.Resume...), 0, s.startedAt+proof.AsOf, f.set.cluster.Now()
+		f.resume, f.attemptInterval, f.currentAsOf = append(f.resume[:0], proof.Resume...), minAttemptInterval, s.startedAt+proof.AsOf
+		s.deadline = f.currentAsOf + maxProofAge + f.set.drawJitter()
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 
 var (
 	watchNodeCount         = flag.Int("watch.nodes", 0, "run TestFollowersUnderAttack with this many nodes")
-	watchFollowerCount     = flag.Int("watch.followers", 490, "the followers of each node")
+	watchFollowerCount     = flag.Int("watch.followers", 490, "the followers of each node, or 0 for a comparison")
 	watchPopularWriteShare = flag.Float64("watch.popular-writes", 0.1, "the share of the writes that draw their key as reads and followers do, and not uniformly")
 	watchSeed              = flag.Uint64("watch.seed", 1, "the seed of TestFollowersUnderAttack")
 	watchOmitsResume       = flag.Bool("watch.no-resume", false, "reconnect with versions alone")
@@ -175,13 +175,14 @@ func (r *watchRun) runPhase(name string) {
 // The attacker's snapshot says nothing about the current groups and relays, so the blocked nodes are a random tenth.
 func runFollowersUnderAttack(t *testing.T, nodeCount, followersPerNode int, rampDuration time.Duration) {
 	r := startWatchRun(t, nodeCount)
-	r.startWrites()
-	r.runPhase("no followers")
 	r.addFollowers(followersPerNode*nodeCount, rampDuration)
-	for phase := 0; r.followers.CountCurrent() < len(r.all); phase++ {
-		r.require(phase < 12, "only %d followers are current", r.followers.CountCurrent())
-		r.runPhase("connecting")
+	startedAt := r.Now()
+	for r.followers.CountCurrent() < len(r.all) {
+		r.require(r.Now()-startedAt < 2*time.Minute && r.GetFailure() == nil, "only %d followers are current", r.followers.CountCurrent())
+		r.RunFor(time.Second)
 	}
+	t.Logf("all followers were current after %v, %d refusals and %d unavailable streams", r.Now()-startedAt, r.followers.RefusedCount, r.followers.UnavailableCount)
+	r.startWrites()
 	r.runPhase("normal")
 	requireDelays := func(name string) {
 		if err := r.followers.CheckDelays(); err != nil {
@@ -209,13 +210,13 @@ func runFollowersUnderAttack(t *testing.T, nodeCount, followersPerNode int, ramp
 	for _, follower := range r.all {
 		if r.Random.IntN(2) == 0 {
 			follower.Disconnect()
-			r.Schedule(simenv.DrawDuration(r.Random, 0, 500*time.Millisecond), follower.Reconnect)
+			r.Schedule(simenv.DrawDuration(r.Random, 0, sim.MaxReconnectJitter), follower.Reconnect)
 		}
 	}
 	r.runPhase("half reconnect")
 	requireMaxDelay("half reconnect")
-	r.runPhase("afterwards")
-	requireDelays("afterwards")
+	r.RunFor(2 * time.Second)
+	r.require(r.followers.CountCurrent() == len(r.all), "only %d followers are current at the end", r.followers.CountCurrent())
 }
 
 // TestFollowersUnderAttack prints the simulated figures of docs/architecture.md.

@@ -231,6 +231,43 @@ func TestPopularKeyIsReadOnceForEachRelay(t *testing.T) {
 		"the members got %d reads and %d polls for %d writes and %d nodes", len(reads.messages), len(polls.messages), writeCount, f.Config.NodeCount)
 }
 
+func TestImportSendsNodesOnlyTheirOwnKeys(t *testing.T) {
+	config := newRelayedConfig()
+	config.ShardCount = 1
+	f := startWatchFixture(t, config)
+	const unchangedKey, keyCount = 5000, 1000
+	via := f.getNonMembers()[0]
+	early := f.follow(via, 7, unchangedKey)
+	f.RunFor(time.Second)
+	results := recordMessages(f.fixture, func(sent message, _ *wire.PollResults) bool { return sent.to == via })
+	readCount := f.getWatchStatus(via).Reads
+	importKeys := func(first history.KeyIndex) {
+		var keys []history.KeyIndex
+		for key := range history.KeyIndex(keyCount) {
+			keys = append(keys, first+key)
+		}
+		_, err := f.Import(f.getLeader(), keys, inlineSize)
+		f.require(err == nil, "import: %v", err)
+	}
+	importKeys(0)
+	f.require(f.RunUntil(func() bool { return early.GetVersion(0) != 0 }, time.Second), "the follower did not get the imported value")
+	f.require(f.getWatchStatus(via).Reads == readCount+1, "%d reads, expected 1", f.getWatchStatus(via).Reads-readCount)
+
+	// This poll's filter lacks the second follower's key, which is read before the import, and listed only by that poll.
+	polls := dropMessages(f.fixture, func(sent message, _ *wire.PollRequest) bool { return sent.from == via })
+	held := f.waitForMessage("a poll", polls)
+	late := f.follow(via, keyCount+7)
+	importKeys(keyCount)
+	f.deliver(held)
+	f.RunFor(300 * time.Millisecond)
+	f.removeRules(polls)
+	f.require(f.RunUntil(func() bool { return late.GetVersion(0) != 0 }, time.Second), "the later follower did not get the imported value")
+	f.waitForProof(early)
+	for _, received := range results.messages {
+		f.require(len(received.Body.(*wire.PollResults).Shards[0].Hashes) <= keyCount/2, "the node got %+v", received.Body)
+	}
+}
+
 func TestResumingReadsOnlyTheChangedKeys(t *testing.T) {
 	f := startWatchFixture(t, newConfig())
 	f.putKeys(4, inlineSize)
@@ -282,6 +319,20 @@ func TestFullNodeSharesItsFollowersByAddress(t *testing.T) {
 	second, single := countAdmitted(2, 50), countAdmitted(3, 1)
 	countAdmitted(1, 50)
 	f.require(single() == 1 && flood() >= 9 && second() >= 9, "the addresses have %d, %d and %d followers", flood(), second(), single())
+}
+
+func TestLargeConnectionsFillTheirMemoryFirst(t *testing.T) {
+	f := startWatchFixture(t, newConfig())
+	for range 10 {
+		small := f.startFollower(0, 0)
+		small.Client, small.ConnectionSize = 1, 16<<20
+	}
+	f.RunFor(time.Second)
+	f.require(f.followers.CountCurrent() == 8, "%d followers of 16 MiB, expected 8 in half of the default limit", f.followers.CountCurrent())
+	large := f.startFollower(0, 0)
+	large.ConnectionSize = 48 << 20
+	f.waitForProof(large)
+	f.require(f.followers.CountCurrent() == 6, "%d followers, expected one in the room of three", f.followers.CountCurrent())
 }
 
 func TestLargeValuesDisplaceOnlyTheLargestClient(t *testing.T) {

@@ -17,8 +17,10 @@ type WatchRequest struct {
 	// Resume is a WatchProof.Resume of any node, or arbitrary bytes.
 	Resume []byte
 	// Client is that of an Origin.
-	Client   uint64
-	Follower Follower
+	Client uint64
+	// ConnectionSize is the memory that the follower's connection takes, in bytes.
+	ConnectionSize int
+	Follower       Follower
 }
 
 // WatchedKey is a key, and what the follower has of it.

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 )
@@ -9,8 +10,8 @@ import (
 // docs/http-api.md lists these limits for users.
 const (
 	defaultMemoryLimit = 256 << 20
-	// The followed keys and their values may take the memory limit divided by valueMemoryDivisor.
-	valueMemoryDivisor = 4
+	// The followers' connections, and their keys and values, may each take the memory limit divided by these.
+	connectionMemoryDivisor, keyMemoryDivisor = 2, 4
 	// evictionSampleSize bounds the followers that one admission compares.
 	evictionSampleSize = 32
 )
@@ -30,19 +31,26 @@ func (c *client) getBacklog(need readNeed) int {
 	return len(c.backlogs[need].keys)
 }
 
-// followerPool limits the followers and the memory of their keys. One client may use all of either, until another needs some.
+// followerPool limits the followers and their memory. One client may use all of it, until another needs some.
 type followerPool struct {
-	random                 *rand.Rand
-	maxCount, maxByteCount int
-	followers              []*follower
-	clients                map[uint64]*client
+	random                                    *rand.Rand
+	maxCount, maxConnectionBytes, maxKeyBytes int
+	connectionBytes                           int
+	followers                                 []*follower
+	clients                                   map[uint64]*client
 }
 
-func newFollowerPool(random *rand.Rand, maxCount, maxByteCount int) followerPool {
-	return followerPool{random: random, maxCount: maxCount, maxByteCount: maxByteCount, clients: map[uint64]*client{}}
+func newFollowerPool(random *rand.Rand, config Config) followerPool {
+	memoryLimit := int(cmp.Or(config.MemoryLimit, defaultMemoryLimit))
+	return followerPool{
+		random: random, clients: map[uint64]*client{}, maxCount: cmp.Or(config.MaxFollowers, math.MaxInt),
+		maxConnectionBytes: memoryLimit / connectionMemoryDivisor, maxKeyBytes: memoryLimit / keyMemoryDivisor,
+	}
 }
 
-func (p *followerPool) isFull() bool { return len(p.followers) >= p.maxCount }
+func (p *followerPool) hasRoom(connectionSize int) bool {
+	return len(p.followers) == 0 || len(p.followers) < p.maxCount && p.connectionBytes+connectionSize <= p.maxConnectionBytes
+}
 
 func (p *followerPool) addFollower(added *follower, clientID uint64) {
 	if p.clients[clientID] == nil {
@@ -50,12 +58,14 @@ func (p *followerPool) addFollower(added *follower, clientID uint64) {
 	}
 	added.client, added.poolIndex, p.followers = p.clients[clientID], len(p.followers), append(p.followers, added)
 	added.client.followerCount++
+	p.connectionBytes += added.connectionSize
 }
 
 func (p *followerPool) removeFollower(removed *follower) {
 	if p.followers = removeAt(p.followers, removed.poolIndex); removed.poolIndex < len(p.followers) {
 		p.followers[removed.poolIndex].poolIndex = removed.poolIndex
 	}
+	p.connectionBytes -= removed.connectionSize
 	if removed.client.followerCount--; removed.client.followerCount == 0 {
 		delete(p.clients, removed.client.id)
 	}

@@ -26,10 +26,10 @@ const (
 
 // follower is one watch.
 type follower struct {
-	sink          api.Follower
-	subscriptions []subscription
-	client        *client
-	poolIndex     int
+	sink                      api.Follower
+	subscriptions             []subscription
+	client                    *client
+	poolIndex, connectionSize int
 	// provenAt is when the follower got its last proof, or else startedAt.
 	startedAt, provenAt, expiresAt time.Duration
 	hasProof                       bool
@@ -67,16 +67,8 @@ type followerTable struct {
 
 func (t *followerTable) addFollower(request api.WatchRequest) (stop func(), err error) {
 	now := t.endpoint.Clock.Now()
-	added := &follower{sink: request.Follower, startedAt: now, provenAt: now}
-	var readCount int
-	added.subscriptions, readCount = t.prepareSubscriptions(added, request)
-	var displaced *follower
-	isAdmitted := t.keys.reader.coldReads.canAdmit(t.pool.clients[request.Client], readCount, maxColdReadWait)
-	if isAdmitted && t.pool.isFull() {
-		displaced = t.pool.selectDisplaced(request.Client)
-		isAdmitted = displaced != nil
-	}
-	if !isAdmitted {
+	added := &follower{sink: request.Follower, connectionSize: request.ConnectionSize, startedAt: now, provenAt: now}
+	if !t.admitFollower(added, request) {
 		t.status.Refusals++
 		return nil, api.ErrOverloaded
 	}
@@ -88,13 +80,29 @@ func (t *followerTable) addFollower(request api.WatchRequest) (stop func(), err 
 	}
 	added.expiresAt = now + minLifetime + t.endpoint.DrawDuration(maxLifetime-minLifetime-maxSilence)
 	added.element, t.starting = t.heartbeats.PushBack(added), append(t.starting, added)
-	// A removal before the subscriptions could drop a key or a history that they rely on.
-	if displaced != nil {
-		t.evictFollower(displaced)
-	}
 	t.limitMemory()
 	t.scheduleSweep()
 	return func() { t.removeFollower(added) }, nil
+}
+
+// admitFollower makes room for added, and sets its subscriptions.
+func (t *followerTable) admitFollower(added *follower, request api.WatchRequest) (isAdmitted bool) {
+	// An eviction may drop a key or a history, so the subscriptions are prepared again after it.
+	for {
+		var readCount int
+		added.subscriptions, readCount = t.prepareSubscriptions(added, request)
+		if !t.keys.reader.coldReads.canAdmit(t.pool.clients[request.Client], readCount, maxColdReadWait) {
+			return false
+		}
+		if t.pool.hasRoom(added.connectionSize) {
+			return true
+		}
+		displaced := t.pool.selectDisplaced(request.Client)
+		if displaced == nil {
+			return false
+		}
+		t.evictFollower(displaced)
+	}
 }
 
 // prepareSubscriptions also returns the number of keys that would get a first read.
@@ -139,11 +147,11 @@ func (t *followerTable) evictFollower(evicted *follower) {
 
 // limitMemory frees a tenth more than it must, because the ranking visits every follower.
 func (t *followerTable) limitMemory() {
-	if t.keys.byteCount <= t.pool.maxByteCount {
+	if t.keys.byteCount <= t.pool.maxKeyBytes {
 		return
 	}
 	for _, evicted := range t.pool.listByMemory() {
-		if t.keys.byteCount <= t.pool.maxByteCount/10*9 {
+		if t.keys.byteCount <= t.pool.maxKeyBytes/10*9 {
 			return
 		}
 		t.evictFollower(evicted)

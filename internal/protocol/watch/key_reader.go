@@ -19,8 +19,8 @@ const (
 	changeReadFactor                     = 4
 	// congestionDivisor reduces the cold reads, and so the new followers, while requests to peers wait in queues.
 	congestionDivisor = 4
-	// maxColdReadWait leaves a new follower's reads the time for their answers within maxSilence.
-	maxColdReadWait = time.Second
+	// After maxColdReadWait, a client would ask another node too.
+	maxColdReadWait = 500 * time.Millisecond
 	// minRelayHedgeDelay lets a relay wait for its batch and a barrier, and hedge once itself.
 	minRelayHedgeDelay = 120 * time.Millisecond
 	// maxFetchBytes bounds the values on their way from their holders. Each bytesPerRead of them count as one more read.

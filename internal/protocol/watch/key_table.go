@@ -14,6 +14,8 @@ const (
 	keyOverhead = 512
 	// rereadDelay follows a read that has failed.
 	rereadDelay = 200 * time.Millisecond
+	// filterDuration is how long the polls of a shard have a filter after it was last needed.
+	filterDuration = 3 * time.Second
 )
 
 // followedKey is what a node knows of a key that has a follower. It has one read at a time, so its states are in order.
@@ -25,6 +27,7 @@ type followedKey struct {
 	shard *followedShard
 	// index is the position in shard.keys, or -1 after the removal.
 	index         int
+	addedAt       time.Duration
 	subscriptions []*subscription
 	// state is nil before the first read, which does not happen while every follower has resumed.
 	state *api.KeyState
@@ -61,8 +64,9 @@ func (k *followedKey) getProof() proof {
 type followedShard struct {
 	id wire.ShardID
 	// proof covers the clean keys. It is zero before the first answer.
-	proof   proof
-	history changeHistory
+	proof       proof
+	history     changeHistory
+	filterUntil time.Duration
 	// hashes has the indexes of keys. A scan of it is cheaper than an index, which chosen collisions could degrade.
 	keys   []*followedKey
 	hashes []shortHash
@@ -115,7 +119,7 @@ func (t *keyTable) addKey(name string) *followedKey {
 		t.startPolling(id)
 	}
 	shard := t.shards[id]
-	key := &followedKey{name: name, shard: shard, index: len(shard.keys)}
+	key := &followedKey{name: name, shard: shard, index: len(shard.keys), addedAt: t.clock.Now()}
 	shard.keys, shard.hashes, t.byName[name] = append(shard.keys, key), append(shard.hashes, getShortHash(wire.HashKey(name))), key
 	t.chargeKey(key, 0)
 	return key
@@ -153,13 +157,20 @@ func removeAt[Element any](elements []Element, index int) []Element {
 	return elements[:lastIndex]
 }
 
-func (t *keyTable) listPositions(first, last wire.ShardID) (positions []wire.ShardPosition) {
+func (t *keyTable) listShards(first, last wire.ShardID) (listed []wire.PolledShard) {
 	for _, shard := range t.shards[first : last+1] {
-		if shard != nil {
-			positions = append(positions, wire.ShardPosition{Shard: shard.id, Position: shard.proof.position})
+		if shard == nil {
+			continue
 		}
+		polled := wire.PolledShard{Shard: shard.id, Position: shard.proof.position, KeyCount: uint32(len(shard.keys))}
+		if t.clock.Now() < shard.filterUntil {
+			for _, hash := range shard.hashes {
+				polled.Filter = appendHash(polled.Filter, hash)
+			}
+		}
+		listed = append(listed, polled)
 	}
-	return positions
+	return listed
 }
 
 // applyChanges takes an answer to a poll that was sent at sentAt. Answers may arrive in any order, and repeatedly.
@@ -168,29 +179,48 @@ func (t *keyTable) applyChanges(changes *wire.ChangedKeys, sentAt time.Duration)
 		return
 	}
 	shard := t.shards[changes.Shard]
+	if changes.Form != wire.ListLast {
+		shard.filterUntil = t.clock.Now() + filterDuration
+	}
 	next := proof{at: max(sentAt, shard.proof.at), position: changes.Position}
 	encoded, isComplete := selectHashes(changes, shard.proof.position)
 	switch {
-	case !isComplete && sentAt <= shard.proof.at:
+	case changes.Form == wire.ListWithheld, !isComplete && sentAt <= shard.proof.at:
 		return
 	case !isComplete:
-		shard.history.restart(changes.Position.Sequence)
-		for _, key := range shard.keys {
-			t.requireRead(key, needsColdRead)
-		}
-	case len(encoded) == 0:
+		t.recordGap(shard, changes.Position, 0)
+	case changes.Position.Sequence <= shard.proof.position.Sequence:
 		next.position = shard.proof.position
+	case changes.Form == wire.ListFiltered:
+		// The filter lacked the keys that were added after the poll.
+		t.recordGap(shard, changes.Position, sentAt)
+		t.readListedKeys(shard, decodeHashes(encoded))
 	default:
 		hashes := decodeHashes(encoded)
 		shard.history.appendHashes(t.clock.Now(), shard.proof.position.Sequence, hashes)
-		slices.Sort(hashes)
-		for index, hash := range shard.hashes {
-			if _, isListed := slices.BinarySearch(hashes, hash); isListed {
-				t.requireRead(shard.keys[index], needsChangeRead)
-			}
-		}
+		t.readListedKeys(shard, hashes)
 	}
 	shard.proof = next
+}
+
+// recordGap takes unlisted changes up to position, which may be of any key that was added from addedSince on.
+func (t *keyTable) recordGap(shard *followedShard, position wire.ChangePosition, addedSince time.Duration) {
+	shard.history.restart(position.Sequence)
+	for _, key := range shard.keys {
+		if key.addedAt >= addedSince {
+			t.requireRead(key, needsColdRead)
+		}
+	}
+}
+
+// readListedKeys sorts hashes.
+func (t *keyTable) readListedKeys(shard *followedShard, hashes []shortHash) {
+	slices.Sort(hashes)
+	for index, hash := range shard.hashes {
+		if _, isListed := slices.BinarySearch(hashes, hash); isListed {
+			t.requireRead(shard.keys[index], needsChangeRead)
+		}
+	}
 }
 
 // requireRead must precede the advance of the shard's proof. The read starts later, and so sees the shard's new position.

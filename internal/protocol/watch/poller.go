@@ -21,8 +21,8 @@ const (
 // poller sends one poll in each tick for each bundle that has a followed key. It never hedges: the next tick goes to a
 // standby if the last poll has failed, so congestion cannot multiply the polls. Late results still count.
 type poller struct {
-	// listPositions returns the shards from first to last that have a followed key.
-	listPositions func(first, last wire.ShardID) []wire.ShardPosition
+	// listShards returns the shards from first to last that have a followed key.
+	listShards func(first, last wire.ShardID) []wire.PolledShard
 	// onChanges receives the answer of one shard to a poll that was sent at sentAt. onResults follows those of a message.
 	onChanges func(changes *wire.ChangedKeys, sentAt time.Duration)
 	onResults func()
@@ -80,15 +80,15 @@ func (p *poller) scheduleTick(bundle bundleIndex) {
 func (p *poller) runTick(bundle bundleIndex) {
 	now, state := p.endpoint.Clock.Now(), &p.bundles[bundle]
 	p.polls = slices.DeleteFunc(p.polls, func(sent *poll) bool { return now-sent.sentAt > maxProofAge })
-	positions := p.listPositions(p.selector.getShardRange(bundle))
-	if len(positions) == 0 {
+	shards := p.listShards(p.selector.getShardRange(bundle))
+	if len(shards) == 0 {
 		*state = polledBundle{}
 		return
 	}
 	p.updateRelay(bundle, now)
 	p.lastID++
-	sent, request := &poll{id: p.lastID, sentAt: now, shardCount: len(positions)}, &wire.PollRequest{ID: p.lastID, Shards: positions}
-	getRelay := p.listRelays(positions[0].Shard)
+	sent, request := &poll{id: p.lastID, sentAt: now, shardCount: len(shards)}, &wire.PollRequest{ID: p.lastID, Shards: shards}
+	getRelay := p.listRelays(shards[0].Shard)
 	relays := []wire.NodeID{getRelay()}
 	if state.standbyIndex >= doubledStandbyIndex && !p.endpoint.IsImpaired() && p.endpoint.GetBackoff() == 0 {
 		relays = slices.Compact(append(relays, getRelay()))

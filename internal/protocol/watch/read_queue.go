@@ -6,8 +6,12 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 )
 
-// minBurstCount admits two followers with the most keys on an idle node.
-const minBurstCount = 64
+const (
+	// minBurstCount admits two followers with the most keys on an idle node.
+	minBurstCount = 64
+	// turnSize lets a typical follower's keys share one turn, so that later followers do not overtake it.
+	turnSize = 8
+)
 
 // readQueue is a token bucket of reads that holds one second of its rate. Clients with waiting keys take turns.
 // A key may wait for several clients, and the first turn starts its read.
@@ -18,8 +22,10 @@ type readQueue struct {
 	startRead func(*followedKey)
 
 	// clients has those with a backlog, next turn first. count is the sum of those backlogs.
-	clients     []*client
-	count       int
+	clients []*client
+	count   int
+	// takenCount counts the keys of the current turn.
+	takenCount  int
 	spent       float64
 	updatedAt   time.Duration
 	isScheduled bool
@@ -42,11 +48,13 @@ func (q *readQueue) addKey(key *followedKey, charged *client) {
 // canAdmit reports whether addedCount more keys of a client would get their turns within maxWait. asking may be nil.
 func (q *readQueue) canAdmit(asking *client, addedCount int, maxWait time.Duration) bool {
 	rate, freeCount := q.refillBucket()
-	ownCount, clientCount := addedCount, len(q.clients)+1
+	ownCount := addedCount
 	if asking != nil {
 		ownCount += asking.getBacklog(q.need)
 	}
-	return addedCount == 0 || float64(min(q.count+addedCount, clientCount*ownCount)) <= freeCount+rate*maxWait.Seconds()
+	turnCount := (ownCount + turnSize - 1) / turnSize
+	aheadCount := min(q.count+addedCount, ownCount+len(q.clients)*turnCount*turnSize)
+	return addedCount == 0 || float64(aheadCount) <= freeCount+rate*maxWait.Seconds()
 }
 
 func (q *readQueue) chargeReads(count float64) { q.spent += count }
@@ -73,8 +81,11 @@ func (q *readQueue) startReads() {
 
 func (q *readQueue) takeKey() *followedKey {
 	next := q.clients[0]
-	q.clients[0], q.clients, q.count = nil, q.clients[1:], q.count-1
 	key := next.backlogs[q.need].takeKey()
+	if q.count, q.takenCount = q.count-1, q.takenCount+1; q.takenCount < turnSize && next.getBacklog(q.need) > 0 {
+		return key
+	}
+	q.clients[0], q.clients, q.takenCount = nil, q.clients[1:], 0
 	if next.getBacklog(q.need) > 0 {
 		q.clients = append(q.clients, next)
 	} else {

@@ -51,7 +51,7 @@ type pollBatch struct {
 	relay *relay
 	polls []relayedPoll
 	// results has those that have not been sent. timer runs while it is not empty.
-	results      map[wire.ShardID]*wire.ChangedKeys
+	results      map[wire.ShardID]*shardResult
 	timer        env.Timer
 	pendingCount int
 }
@@ -93,7 +93,7 @@ func (r *relay) runBatch(bundle bundleIndex, polls []relayedPoll) {
 		}
 	}
 	// The extra count keeps a call that fails at once from completing the batch.
-	batch := &pollBatch{relay: r, polls: polls, results: map[wire.ShardID]*wire.ChangedKeys{}, pendingCount: 1}
+	batch := &pollBatch{relay: r, polls: polls, results: map[wire.ShardID]*shardResult{}, pendingCount: 1}
 	for offset, since := range positions {
 		if shard := first + wire.ShardID(offset); len(since) > 0 && r.runningCounts[shard] < maxRunningCalls {
 			slices.SortFunc(since, func(one, other wire.ChangePosition) int { return cmp.Compare(one.Sequence, other.Sequence) })
@@ -113,7 +113,7 @@ func (b *pollBatch) askShard(shard wire.ShardID, since []wire.ChangePosition) {
 		Done: func(body wire.Value) {
 			r.runningCounts[shard]--
 			if changes, isAnswer := body.(*wire.ChangedKeys); isAnswer && changes.Shard == shard {
-				b.results[shard] = changes
+				b.results[shard] = &shardResult{changes: changes}
 			}
 			b.finishCall()
 		},
@@ -138,16 +138,16 @@ func (b *pollBatch) sendResults() {
 	for _, poll := range b.polls {
 		parts, size := make([]wire.ChangedKeys, 0, len(b.results)), 0
 		for _, known := range poll.request.Shards {
-			changes := b.results[known.Shard]
-			if changes == nil {
+			result := b.results[known.Shard]
+			if result == nil {
 				continue
 			}
-			hashes, _ := selectHashes(changes, known.Position)
-			if size += len(hashes); size > maxResultsSize && len(parts) > 0 {
+			part := result.selectChanges(&known)
+			if size += len(part.Hashes); size > maxResultsSize && len(parts) > 0 {
 				b.sendParts(poll, parts)
-				parts, size = nil, len(hashes)
+				parts, size = nil, len(part.Hashes)
 			}
-			parts = append(parts, wire.ChangedKeys{Shard: known.Shard, Position: changes.Position, Hashes: hashes})
+			parts = append(parts, part)
 		}
 		if len(parts) > 0 {
 			b.sendParts(poll, parts)

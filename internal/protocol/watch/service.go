@@ -9,9 +9,7 @@
 package watch
 
 import (
-	"cmp"
 	"encoding/binary"
-	"math"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -51,10 +49,10 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 	s.keys = newKeyTable(endpoint.Clock, shards.GetShardCount(), s.reader, polls.startPolling)
 	s.followers = &followerTable{
 		endpoint: endpoint, keys: s.keys, status: &s.status,
-		pool:   newFollowerPool(endpoint.Random, cmp.Or(config.MaxFollowers, math.MaxInt), int(cmp.Or(config.MemoryLimit, defaultMemoryLimit)/valueMemoryDivisor)),
+		pool:   newFollowerPool(endpoint.Random, config),
 		resume: resumeCodec{clusterSeed: binary.LittleEndian.Uint64(config.ClusterID[:])},
 	}
-	polls.listPositions, polls.onChanges, polls.onResults = s.keys.listPositions, s.keys.applyChanges, s.followers.refreshStartingFollowers
+	polls.listShards, polls.onChanges, polls.onResults = s.keys.listShards, s.keys.applyChanges, s.followers.refreshStartingFollowers
 	s.keys.onState = s.followers.publishState
 	return s
 }

@@ -1,6 +1,6 @@
 package wire
 
-//msgp:tuple PollRequest ShardPosition PollResults ChangedKeysRequest ChangedKeys
+//msgp:tuple PollRequest PolledShard PollResults ChangedKeysRequest ChangedKeys
 
 // PollRequest asks a relay which keys have changed in some shards of one bundle. It is a notice, because PollResults
 // may answer it in several parts.
@@ -8,13 +8,17 @@ type PollRequest struct {
 	// ID is unique for its sender, also across processes.
 	ID uint64
 	// Shards is sorted.
-	Shards []ShardPosition
+	Shards []PolledShard
 }
 
-// ShardPosition is the position up to which a node knows the changes of Shard. It is zero if the node knows none.
-type ShardPosition struct {
-	Shard    ShardID
+// PolledShard describes what a node follows in Shard.
+type PolledShard struct {
+	Shard ShardID
+	// Position is that up to which the node knows the changes. It is zero if the node knows none.
 	Position ChangePosition
+	// KeyCount is the number of followed keys. Filter, unless empty, has their hashes in the form of ChangedKeys.Hashes.
+	KeyCount uint32
+	Filter   []byte
 }
 
 // PollResults answers some shards of a PollRequest, each behind a barrier that started after the request had arrived.
@@ -30,10 +34,25 @@ type ChangedKeysRequest struct {
 	Since []ChangePosition
 }
 
-// ChangedKeys lists the last changes of Shard up to Position, without a gap.
+// ChangedKeys lists changes of Shard up to Position.
 type ChangedKeys struct {
 	Shard    ShardID
 	Position ChangePosition
-	// Hashes has the upper 32 bits of the KeyHash of each change, in little-endian order, oldest first.
+	// Hashes has the upper 32 bits of the KeyHash of each change, in little-endian order.
 	Hashes []byte
+	Form   ListForm
+	// AfterSequence belongs to ListFiltered.
+	AfterSequence uint64
 }
+
+// ListForm says which changes a ChangedKeys has. A relay shortens a list that is much longer than PolledShard.Filter would be.
+type ListForm uint8
+
+const (
+	// ListLast has the last changes without a gap, oldest first.
+	ListLast ListForm = iota
+	// ListFiltered has those hashes of the filter that have changed after AfterSequence.
+	ListFiltered
+	// ListWithheld has none, and asks for a filter.
+	ListWithheld
+)

@@ -29,6 +29,19 @@ type EventSource interface {
 	Close()
 }
 
+// GetEventStreamSize returns the memory that a further event stream would keep in use, in bytes. journal/watches.md has the
+// measurements. net/http has two goroutines for an HTTP/2 connection, and one for each stream.
+func (connection *Connection) GetEventStreamSize() int {
+	switch {
+	case connection.isHTTP2 && connection.eventStreamCount.Load() == 0:
+		return 56 << 10
+	case connection.polled.Load() == nil:
+		return 20 << 10
+	default:
+		return 12 << 10
+	}
+}
+
 // eventBuffers are shared, so an idle stream holds none.
 var eventBuffers = sync.Pool{New: func() any { return new([EventBufferSize]byte) }}
 

@@ -28,7 +28,7 @@ func (handler *Handler) serveWatch(request *listener.Request, query []byte) list
 		return listener.NewProblemResponse(problem)
 	}
 	origin, stream := request.Origin, newWatchStream(handler, request.Connection, len(watch.Keys))
-	watch.Follower = stream
+	watch.Follower, watch.ConnectionSize = stream, request.Connection.GetEventStreamSize()
 	// A timeout would leave a follower without an owner.
 	_, err := api.Call(handler.node.Lifetime, handler.node.Backend, func(operations api.Operations, done func(struct{}, error)) {
 		var err error
