@@ -1214,14 +1214,16 @@ func (z ChangedKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangedKeys) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Position.Generation)
 	o = msgp.AppendUint64(o, z.Position.Sequence)
 	o = msgp.AppendBytes(o, z.Hashes)
+	o = msgp.AppendUint8(o, uint8(z.Form))
+	o = msgp.AppendUint64(o, z.AfterSequence)
 	return
 }
 
@@ -1233,8 +1235,8 @@ func (z *ChangedKeys) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	{
@@ -1282,13 +1284,27 @@ func (z *ChangedKeys) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Hashes")
 		return
 	}
+	{
+		var zb0004 uint8
+		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Form")
+			return
+		}
+		z.Form = ListForm(zb0004)
+	}
+	z.AfterSequence, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AfterSequence")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChangedKeys) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Hashes)
+	s = 1 + msgp.Uint16Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Hashes) + msgp.Uint8Size + msgp.Uint64Size
 	return
 }
 
@@ -6774,6 +6790,34 @@ func (z LeaseRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ListForm) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ListForm) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ListForm(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ListForm) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LocateReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -8640,7 +8684,7 @@ func (z *PollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if cap(z.Shards) >= int(zb0002) {
 		z.Shards = (z.Shards)[:zb0002]
 	} else {
-		z.Shards = make([]ShardPosition, zb0002)
+		z.Shards = make([]PolledShard, zb0002)
 	}
 	for za0001 := range z.Shards {
 		bts, err = z.Shards[za0001].UnmarshalMsg(bts)
@@ -8724,6 +8768,93 @@ func (z *PollResults) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PolledShard) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint16(o, uint16(z.Shard))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Position.Generation)
+	o = msgp.AppendUint64(o, z.Position.Sequence)
+	o = msgp.AppendUint32(o, z.KeyCount)
+	o = msgp.AppendBytes(o, z.Filter)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PolledShard) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint16
+		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		z.Shard = ShardID(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	for zb0003 > 0 {
+		z.Position.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position", "Generation")
+			return
+		}
+		if zb0003--; zb0003 == 0 {
+			break
+		}
+		z.Position.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position", "Sequence")
+			return
+		}
+		if zb0003--; zb0003 == 0 {
+			break
+		}
+		for ; zb0003 > 0; zb0003-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	z.KeyCount, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "KeyCount")
+		return
+	}
+	z.Filter, bts, err = msgp.ReadBytesBytes(bts, z.Filter)
+	if err != nil {
+		err = msgp.WrapError(err, "Filter")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PolledShard) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Filter)
 	return
 }
 
@@ -12714,81 +12845,6 @@ func (z *ShardID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ShardID) Msgsize() (s int) {
 	s = msgp.Uint16Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ShardPosition) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint16(o, uint16(z.Shard))
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Position.Generation)
-	o = msgp.AppendUint64(o, z.Position.Sequence)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ShardPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint16
-		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Shard")
-			return
-		}
-		z.Shard = ShardID(zb0002)
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position")
-		return
-	}
-	for zb0003 > 0 {
-		z.Position.Generation, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position", "Generation")
-			return
-		}
-		if zb0003--; zb0003 == 0 {
-			break
-		}
-		z.Position.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position", "Sequence")
-			return
-		}
-		if zb0003--; zb0003 == 0 {
-			break
-		}
-		for ; zb0003 > 0; zb0003-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ShardPosition) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
