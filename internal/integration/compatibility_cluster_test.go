@@ -81,11 +81,19 @@ func checkClusterFixture(t *testing.T, path string) {
 			}
 		}
 	}
-	addRecord(t, nodes[1], &manifest)
-
-	// The check fails for replicas whose digests differ, and until every node has verified its copies.
 	tokenPath := filepath.Join(directory, "token")
 	requireNoError(t, os.WriteFile(tokenPath, []byte(manifest.AdminToken), 0o600))
+	m, changes := newMirror(), []string{"changes", "--cursor-file", filepath.Join(directory, "cursor"), "--endpoints", nodes[2].url, "--token-file", tokenPath}
+	m.applyLines(t, startProcess(t, changes...).requireExit(t, 0, ""))
+	addRecord(t, nodes[1], &manifest)
+	m.applyLines(t, startProcess(t, changes...).requireExit(t, 0, ""))
+	for _, record := range manifest.Records {
+		if value, exists := m.values[string(record.Key)]; exists == record.IsDeleted || exists && value != string(record.Value) {
+			t.Errorf("the change feed has %.50q for the key %.50q (exists: %t)", value, record.Key, exists)
+		}
+	}
+
+	// The check fails for replicas whose digests differ, and until every node has verified its copies.
 	// The roster keeps the public ports of the fixture, on which no node listens.
 	connection := []string{"--admin-url", nodes[0].adminURL, "--endpoints", nodes[0].url, "--token-file", tokenPath}
 	waitUntil(t, "no node is refilling", func() bool {

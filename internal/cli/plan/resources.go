@@ -16,6 +16,8 @@ const (
 	pageFillShare = 0.75
 	// copyOverhead is the storage key and the framing of one copy, in bytes.
 	copyOverhead = 48
+	// changeOverhead is what a change in the feed adds to its record, in bytes.
+	changeOverhead = 16
 	// messageOverhead is the payload of a request and its reply, apart from keys and values, in bytes.
 	messageOverhead = 100
 	// barrierMessagesPerRead is the mean number of peer requests that a read costs beyond its own three, in a group of the default size.
@@ -35,8 +37,10 @@ type Resources struct {
 	MemberReadRatio float64 `json:"member_read_ratio"`
 	GroupsPerNode   float64 `json:"groups_per_node"`
 
-	DiskBytes                  float64 `json:"disk_bytes"`
-	TotalDiskBytes             float64 `json:"total_disk_bytes"`
+	DiskBytes      float64 `json:"disk_bytes"`
+	TotalDiskBytes float64 `json:"total_disk_bytes"`
+	// FeedDiskBytes is for the default retention, if every write supersedes a value.
+	FeedDiskBytes              float64 `json:"feed_disk_bytes"`
 	ReadBytesPerSecond         float64 `json:"read_bytes_per_second"`
 	WriteBytesPerSecond        float64 `json:"write_bytes_per_second"`
 	RotationBytesPerSecond     float64 `json:"rotation_bytes_per_second"`
@@ -87,12 +91,19 @@ func calculateResources(input Input, sizes Sizes) Resources {
 	loggedValueSize, writtenCopySize, settledCopySize := 0.0, copyCount*encoded.valueObject, 0.0
 	if sizes.GroupSize >= index.DefaultLargeGroupSize && encoded.valueObject > 0 && input.ValueSize <= index.DefaultFreshValueSize {
 		loggedValueSize, writtenCopySize, settledCopySize = float64(input.ValueSize), 0, writtenCopySize
-		result.StateTransferBytes += index.DefaultFreshBudget
+		// A snapshot has the fresh values in recent, and again in the tail of the change feed.
+		result.StateTransferBytes += 2 * index.DefaultFreshBudget
 		result.ShardStateBytes += index.DefaultFreshBudget
 	} else if nodeCount > copyCount && input.ValueSize > index.DefaultFreshValueSize && input.ValueSize <= api.MaxAttachedValueSize {
 		// A flush reads such a value, and copies it to the roots of its key.
 		settledCopySize = writtenCopySize + encoded.valueObject
 	}
+	// The segments of a busy shard are larger, so this count is an upper bound.
+	retention, segmentCopySize := wire.DefaultFeedRetention.Seconds(), min(copyCount, index.MaxFeedCopyCount)*(inPiece.record+changeOverhead)
+	segmentCount := min(result.ShardWriteRate*retention*(encoded.record+changeOverhead)/index.DefaultSegmentSize, index.MaxSegmentCount)
+	result.StateTransferBytes += segmentCount*inPiece.pageRow + index.DefaultSegmentSize
+	result.ShardStateBytes += segmentCount*encoded.pageRow + index.DefaultSegmentSize
+	result.FeedDiskBytes = input.WriteRate * retention * (copyCount*encoded.valueObject + segmentCopySize) / nodeCount
 	dataSize := float64(input.KeyCount) * (encoded.recordInPage + encoded.valueObject)
 	result.TotalDiskBytes = dataSize*copyCount + shardCount*groupSize*result.StateTransferBytes
 	result.DiskBytes = result.TotalDiskBytes / nodeCount
@@ -108,7 +119,7 @@ func calculateResources(input Input, sizes Sizes) Resources {
 	// A page that is flushed at k records holds (k-1)/2 of them on average. See journal/maintenance-bytes.md.
 	recordsPerFlush := 2*recentSize/encoded.record/pageCount + 1
 	result.FlushBytesPerSecond = input.WriteRate / recordsPerFlush * ((copyCount+1)*result.KeysPerShard/pageCount*encoded.recordInPage + groupSize*encoded.pageRow) / nodeCount
-	result.FlushBytesPerSecond += input.WriteRate * settledCopySize / nodeCount
+	result.FlushBytesPerSecond += input.WriteRate * (settledCopySize + segmentCopySize) / nodeCount
 	result.RotationBytesPerSecond = result.GroupsPerNode * result.StateTransferBytes / input.EpochDuration.Seconds()
 	result.RelocationBytesPerSecond = dataSize * (copyCount + 1) / input.RelocationPeriod.Seconds() / nodeCount
 	result.MaintenanceBytesPerSecond = result.FlushBytesPerSecond + result.RotationBytesPerSecond + result.RelocationBytesPerSecond

@@ -80,6 +80,7 @@ func (result Plan) formatRows() []row {
 		{"Each node", ""},
 		{"  Groups", fmt.Sprintf("%.1f", resources.GroupsPerNode)},
 		{"  Live data on disk", formatBytes(resources.DiskBytes)},
+		{"  Change feed on disk, at most", formatBytes(resources.FeedDiskBytes)},
 		{"  Received for reads", formatByteRate(resources.ReadBytesPerSecond)},
 		{"  Received for writes", formatByteRate(resources.WriteBytesPerSecond)},
 		{"  Received for maintenance", formatByteRate(resources.MaintenanceBytesPerSecond)},

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// DefaultSegmentSize lets a segment travel in datagrams.
-	DefaultSegmentSize = 64 << 10
 	// A segment grows by its configured size for each rowsPerSizeStep rows of the table, up to maxSizeFactor times that
 	// size. The table, which every rotation copies, then grows with the square root of the write rate.
 	rowsPerSizeStep = 512

@@ -10,9 +10,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// copyCount is the number of a value's copies that an insider cannot locate. An object of the feed has no others.
-const copyCount = 8
-
 // update prepares and commits one wire.FeedUpdate.
 type update struct {
 	services
@@ -33,7 +30,7 @@ func (s *services) newUpdate(state *index.State) *update {
 // putObject stores data under a random name, so that nobody can compute any of its holders.
 func (u *update) putObject(data []byte, isValue bool, done func(*wire.Reference, error)) {
 	name, operation := string(binary.BigEndian.AppendUint64(nil, u.endpoint.Random.Uint64())), u.newOperation(u.shard)
-	operation.MaxCopyCount, operation.IsFeedValue = copyCount, isValue
+	operation.MaxCopyCount, operation.IsFeedValue = index.MaxFeedCopyCount, isValue
 	u.objects.Put(operation, name, data, func(reference *wire.Reference, sequences []wire.CopySequence, err error) {
 		if err == nil {
 			u.copySequences = append(u.copySequences, sequences...)

@@ -18,6 +18,10 @@ const (
 	DefaultFreshValueSize = 4 << 10
 	// DefaultFreshBudget is the size of the fresh values in recent above which the oldest move to the p-store.
 	DefaultFreshBudget = 240 << 10
+	// DefaultSegmentSize lets a segment of the change feed travel in datagrams.
+	DefaultSegmentSize = 64 << 10
+	// MaxFeedCopyCount is the number of a value's copies that an insider cannot locate. A segment has no others.
+	MaxFeedCopyCount = 8
 	// DefaultResultRetention keeps a result for 15 minutes from the time in its ID, even if every clock jumps ahead.
 	DefaultResultRetention = 19 * time.Minute
 )
