@@ -174,6 +174,11 @@ func startCostRun(t *testing.T, profile costProfile) *costRun {
 	}
 	r.fixture = &fixture{t: t, Cluster: sim.NewCluster(config)}
 	r.MaxEventCount, r.Network.Conditions.Latency = math.MaxInt, simenv.Latency{Min: profile.roundTrip / 4, Max: profile.roundTrip * 3 / 4}
+	if limit := *costClockError; limit > 0 {
+		for _, node := range r.ListNodes() {
+			r.GetMachine(node).ClockOffset = simenv.DrawDuration(r.Random, 0, 2*limit) - limit
+		}
+	}
 	r.RunFor(15 * time.Second)
 	r.limitCapacity()
 	r.apps = r.createReaderApps()
@@ -280,9 +285,6 @@ func TestMeasureDatagrams(t *testing.T) {
 	nodes := r.ListNodes()
 	r.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
 	blocked, healthy := nodes[:len(nodes)/10], nodes[len(nodes)/10:]
-	for _, node := range nodes {
-		r.GetMachine(node).ClockOffset = simenv.DrawDuration(r.Random, 0, 2**costClockError) - *costClockError
-	}
 	r.Network.Conditions.Latency.Max += *costJitter / 2
 	if *costIsSlow {
 		r.SlowDown(slowdown.Slowdown{PausedShare: 0.3, MaxPause: 200 * time.Millisecond, SyncDelay: 100 * time.Millisecond}, time.Hour, healthy[:len(nodes)/3]...)

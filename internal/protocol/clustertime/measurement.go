@@ -28,9 +28,9 @@ type Peers interface {
 	GetActiveNodes() []wire.NodeID
 	GetSystemMembers() []wire.NodeID
 	// ReadClocks asks each of nodes for its wall clock until it replies within MaxRoundTrip. onReading receives that
-	// clock, and the local monotonic time at the middle of the round trip, at most once for each node.
+	// clock, the local monotonic time at the middle of the round trip, and its duration, at most once for each node.
 	// ReadClocks ends when onReading returns true, or else calls onTimeout after timeout.
-	ReadClocks(nodes []wire.NodeID, timeout time.Duration, onReading func(wallTime wire.Timestamp, readAt time.Duration) (isDone bool), onTimeout func())
+	ReadClocks(nodes []wire.NodeID, timeout time.Duration, onReading func(wallTime wire.Timestamp, readAt, roundTrip time.Duration) (isDone bool), onTimeout func())
 }
 
 // StartClockMeasurements keeps the cluster time current from now on.
@@ -88,14 +88,17 @@ func (t *Tracker) drawSample() []wire.NodeID {
 // measureSample sets the cluster time, if the wall clocks of nodes determine it before the timeout.
 func (t *Tracker) measureSample(nodes []wire.NodeID, timeout time.Duration, done func(isMeasured bool, replyCount int)) {
 	var origins []wire.Timestamp
-	t.peers.ReadClocks(nodes, timeout, func(wallTime wire.Timestamp, readAt time.Duration) bool {
+	var readings []interval
+	t.peers.ReadClocks(nodes, timeout, func(wallTime wire.Timestamp, readAt, roundTrip time.Duration) bool {
 		origins = append(origins, wallTime.Add(-readAt))
+		readings = append(readings, getPossibleOrigins(wallTime.Add(-readAt), roundTrip))
 		bounds, exists := findMajorityBounds(origins, len(nodes))
 		t.originLowerBound = max(t.originLowerBound, bounds.lower)
 		switch {
 		case !exists:
 		case bounds.isNarrow():
 			t.setOrigin(bounds.getMidpoint())
+			t.alignSlots(readings)
 			done(true, len(origins))
 			return true
 		case t.isWallClockNear(bounds):

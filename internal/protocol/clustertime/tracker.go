@@ -36,6 +36,8 @@ type Tracker struct {
 	approximateOrigin interval
 	// originLowerBound is the greatest lower bound of any sample, also of one that was too wide for a measurement.
 	originLowerBound wire.Timestamp
+	// slotCorrection is that of GetSlotTimestamp.
+	slotCorrection time.Duration
 	// hasLoggedClockError is set from the warning about a wrong wall clock until the clock is correct.
 	hasLoggedClockError bool
 }

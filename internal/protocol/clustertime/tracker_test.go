@@ -14,6 +14,8 @@ import (
 
 const testTime = wire.Timestamp(1_800_000_000_000)
 
+const testRoundTrip = 16 * time.Millisecond
+
 // stoppedCluster is a cluster of 5 nodes in which no time passes. Node 0 is the local one.
 type stoppedCluster struct {
 	env.Clock
@@ -27,9 +29,9 @@ func (*stoppedCluster) RunAfter(time.Duration, func()) env.Timer { return nil }
 func (*stoppedCluster) GetActiveNodes() []wire.NodeID            { return []wire.NodeID{0, 1, 2, 3, 4} }
 func (*stoppedCluster) GetSystemMembers() []wire.NodeID          { return []wire.NodeID{0, 1, 2} }
 
-func (c *stoppedCluster) ReadClocks(nodes []wire.NodeID, _ time.Duration, onReading func(wire.Timestamp, time.Duration) bool, onTimeout func()) {
+func (c *stoppedCluster) ReadClocks(nodes []wire.NodeID, _ time.Duration, onReading func(wire.Timestamp, time.Duration, time.Duration) bool, onTimeout func()) {
 	for _, node := range nodes {
-		if int(node) < len(c.offsets) && onReading(testTime.Add(c.offsets[node]), c.Now()) {
+		if int(node) < len(c.offsets) && onReading(testTime.Add(c.offsets[node]), c.Now(), testRoundTrip) {
 			return
 		}
 	}
@@ -72,6 +74,18 @@ func TestSteadyTimestampFollowsOnlyBackwardSteps(t *testing.T) {
 		now, err := measureTime(tracker)
 		if steady := tracker.GetSteadyTimestamp(); err != nil || now != testTime.Add(step.offset) || steady != testTime.Add(step.expectedSteadyOffset) {
 			t.Errorf("%+v: got the time %d, the steady time %d and error %v, relative to %d", step, now, steady, err, testTime)
+		}
+	}
+}
+
+func TestSlotsFollowTheMedianClockBeyondTheErrorOfItsReading(t *testing.T) {
+	const millisecond = time.Millisecond
+	for ownOffset, expected := range map[time.Duration]time.Duration{
+		0: 0, 7 * millisecond: 7 * millisecond, 300 * millisecond: 10 * millisecond, -40 * millisecond: -10 * millisecond,
+	} {
+		tracker, _ := startTracker(ownOffset, 0, 0, 0, 0)
+		if actual := tracker.GetSlotTimestamp(); actual != testTime.Add(expected) || tracker.GetTimestamp() != testTime.Add(ownOffset) {
+			t.Errorf("with a clock offset of %v, the slot time has the offset %v, expected %v", ownOffset, actual.ToTime().Sub(testTime.ToTime()), expected)
 		}
 	}
 }

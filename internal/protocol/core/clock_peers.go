@@ -30,7 +30,7 @@ func (p clockPeers) GetActiveNodes() []wire.NodeID { return p.directory.Catalog.
 
 func (p clockPeers) GetSystemMembers() []wire.NodeID { return p.directory.GetMembers(wire.SystemShard) }
 
-func (p clockPeers) ReadClocks(nodes []wire.NodeID, timeout time.Duration, onReading func(wire.Timestamp, time.Duration) bool, onTimeout func()) {
+func (p clockPeers) ReadClocks(nodes []wire.NodeID, timeout time.Duration, onReading func(wire.Timestamp, time.Duration, time.Duration) bool, onTimeout func()) {
 	clock, hasReplied := p.endpoint.Clock, map[wire.NodeID]bool{}
 	race := &rpc.Race{Class: wire.ClassBackground, Delay: timeout / clockRoundCount, Deadline: clock.Now() + timeout, OnTimeout: onTimeout}
 	race.RunRound = func(int) {
@@ -44,7 +44,7 @@ func (p clockPeers) ReadClocks(nodes []wire.NodeID, timeout time.Duration, onRea
 				if !isValid || hasReplied[node] || clock.Now()-sentAt > clustertime.MaxRoundTrip {
 					return
 				}
-				if hasReplied[node] = true; onReading(reply.WallTime, (sentAt+clock.Now())/2) {
+				if hasReplied[node] = true; onReading(reply.WallTime, (sentAt+clock.Now())/2, clock.Now()-sentAt) {
 					race.Finish()
 				}
 			})

@@ -10,7 +10,7 @@ import (
 
 const (
 	// SlotDuration is how long all coordinators send a shard's reads to the same member, so that those
-	// reads share barriers. Clock skew costs only batching.
+	// reads share barriers. A wrong slot costs only batching.
 	SlotDuration = 100 * time.Millisecond
 	// slotsPerMember is the number of slots that each member serves in a cycle. Independent draws load the members
 	// unevenly, and with one slot each an attacker could count the members in a blocked set (journal/probing.md).
@@ -18,7 +18,7 @@ const (
 )
 
 func (c *Client) getSlot() uint64 {
-	return uint64(c.endpoint.GetTimestamp()) / uint64(SlotDuration.Milliseconds())
+	return uint64(c.endpoint.GetSlotTimestamp()) / uint64(SlotDuration.Milliseconds())
 }
 
 // moveNearFirst moves the members that serve the slots of this node's site to the front, and returns their count.

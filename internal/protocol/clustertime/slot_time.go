@@ -1,0 +1,31 @@
+package clustertime
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// GetSlotTimestamp returns the time by which nodes choose the same member or relay for a short slot. Each 100 ms by which
+// they disagreed would add the barriers of a further member. So it is GetTimestamp, moved toward the median clock as far as
+// the last measurement proves necessary. A minority can move it by a second, which costs only batching.
+func (t *Tracker) GetSlotTimestamp() wire.Timestamp { return t.GetTimestamp().Add(t.slotCorrection) }
+
+// alignSlots takes the origins that each reading of a successful measurement allows.
+func (t *Tracker) alignSlots(readings []interval) {
+	lowers, uppers := make([]wire.Timestamp, len(readings)), make([]wire.Timestamp, len(readings))
+	for index, reading := range readings {
+		lowers[index], uppers[index] = reading.lower, reading.upper
+	}
+	slices.Sort(lowers)
+	slices.Sort(uppers)
+	origin := t.GetTimestamp().Add(-t.clock.Now())
+	t.slotCorrection = min(max(origin, lowers[(len(lowers)-1)/2]), uppers[len(uppers)/2]).ToTime().Sub(origin.ToTime())
+}
+
+// getPossibleOrigins allows for any division of roundTrip between its directions, and for the rounding of timestamps.
+func getPossibleOrigins(origin wire.Timestamp, roundTrip time.Duration) interval {
+	maxError := roundTrip/2 + 2*time.Millisecond
+	return interval{lower: origin.Add(-maxError), upper: origin.Add(maxError)}
+}
