@@ -6,19 +6,33 @@ import (
 	"fmt"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// clusterBinding is the ID of the only cluster whose responses count. Once set, it never changes.
+// clusterBinding names the only cluster whose responses count. Once set, it changes only to a successor.
 type clusterBinding struct {
-	id atomic.Pointer[string]
+	current atomic.Pointer[boundCluster]
 	// needsMajority is set for a client with several endpoints. Otherwise the first response sets a missing ID.
 	needsMajority bool
 	discovery     singleflight.Group
+	// bulkID is the cluster that answered the first bulk request. Its shard numbers, runs and cursors mean nothing in another.
+	bulkID atomic.Pointer[string]
+}
+
+// boundCluster is a cluster to which the client is or was bound.
+type boundCluster struct {
+	id string
+	// The client has moved here from previous, unless that is nil, at adoptedAt.
+	previous  *boundCluster
+	adoptedAt wire.Timestamp
+	// writeCount counts the attempts of writes that the cluster may have received.
+	writeCount atomic.Int64
 }
 
 // setID does nothing if text is empty, or if the ID is set.
@@ -28,16 +42,66 @@ func (binding *clusterBinding) setID(text string) error {
 	}
 	id, err := publicapi.ParseClusterID(text)
 	if err == nil {
-		binding.id.CompareAndSwap(nil, &id)
+		binding.current.CompareAndSwap(nil, &boundCluster{id: id})
 	}
 	return err
 }
 
 func (binding *clusterBinding) getID() string {
-	if id := binding.id.Load(); id != nil {
-		return *id
+	if current := binding.current.Load(); current != nil {
+		return current.id
 	}
 	return ""
+}
+
+// moveTo needs the client's mutex.
+func (binding *clusterBinding) moveTo(id string) {
+	binding.current.Store(&boundCluster{id: id, previous: binding.current.Load(), adoptedAt: wire.NewTimestamp(time.Now())})
+}
+
+// findCluster returns nil unless the client is or was bound to id.
+func (binding *clusterBinding) findCluster(id string) *boundCluster {
+	cluster := binding.current.Load()
+	for cluster != nil && cluster.id != id {
+		cluster = cluster.previous
+	}
+	return cluster
+}
+
+func (binding *clusterBinding) countWrites(id string, delta int64) {
+	if cluster := binding.findCluster(id); cluster != nil {
+		cluster.writeCount.Add(delta)
+	}
+}
+
+// mayPredecessorHaveWrite reports whether the client has sent writes to a cluster that it did not leave before writeIDTime.
+func (binding *clusterBinding) mayPredecessorHaveWrite(writeIDTime wire.Timestamp) bool {
+	for cluster := binding.current.Load(); cluster != nil && cluster.previous != nil; cluster = cluster.previous {
+		if writeIDTime <= cluster.adoptedAt && cluster.previous.writeCount.Load() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// getBulkID returns the cluster for which bulk requests are meant, or "" before the first answer to one.
+func (binding *clusterBinding) getBulkID() (string, error) {
+	switch id := binding.bulkID.Load(); {
+	case id == nil:
+		return "", nil
+	case *id != binding.getID():
+		return "", ErrClusterChanged
+	default:
+		return *id, nil
+	}
+}
+
+// acceptBulkAnswer refuses the answer of cluster id if another has answered an earlier bulk request.
+func (binding *clusterBinding) acceptBulkAnswer(id string) error {
+	if binding.bulkID.CompareAndSwap(nil, &id); *binding.bulkID.Load() != id {
+		return ErrClusterChanged
+	}
+	return nil
 }
 
 // checkResponse refuses the answer of another cluster.

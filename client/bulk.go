@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -31,9 +32,13 @@ type Sharding struct {
 	ShardCount int
 	// TokenPrefix is the first key prefix to which the client's token is limited, or empty if it covers every key.
 	TokenPrefix string
-	// furtherPrefixes keeps Sharding comparable.
+	// These are no slices, so that Sharding is comparable.
 	furtherPrefixes wire.PrefixList
+	predecessors    string
 }
+
+// GetPredecessors returns the IDs of the clusters that this one succeeds.
+func (sharding Sharding) GetPredecessors() []string { return strings.Fields(sharding.predecessors) }
 
 // GetTokenPrefixes returns every key prefix of the client's token, in ascending order.
 func (sharding Sharding) GetTokenPrefixes() []string {
@@ -52,7 +57,7 @@ func (client *Client) GetSharding(ctx context.Context) (Sharding, error) {
 		return json.Unmarshal(body, &document) == nil && document.ShardCount > 0
 	})
 	sharding := Sharding{ClusterID: document.ClusterID, ShardCount: document.ShardCount, TokenPrefix: string(document.TokenPrefix)}
-	if len(document.TokenPrefixes) > 1 {
+	if sharding.predecessors = strings.Join(document.Predecessors, " "); len(document.TokenPrefixes) > 1 {
 		sharding.furtherPrefixes = wire.NewPrefixList(document.TokenPrefixes[1:])
 	}
 	return sharding, err
@@ -124,8 +129,10 @@ func (client *Client) sendBulk(ctx context.Context, bulk bulkRequest) error {
 			}
 		case reply := <-call.replies:
 			call.acceptReply(reply)
-			if reply.status == http.StatusOK && bulk.decode(reply.body) {
-				return nil
+			if reply.status == http.StatusOK {
+				if err := client.cluster.acceptBulkAnswer(reply.clusterID); err != nil || bulk.decode(reply.body) {
+					return err
+				}
 			}
 			if reply.isRejection() || reply.problem != nil && reply.problem.Is(bulk.finalProblem) {
 				return reply.problem
@@ -158,12 +165,16 @@ func (call *call) startBulkAttempt(bulk bulkRequest) error {
 		return err
 	}
 	client := call.client
+	if request.clusterID, err = client.cluster.getBulkID(); err != nil {
+		return err
+	}
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	url, _ := client.selector.DrawNode(client.getTime(), func(url string) bool {
 		return previous == nil || len(client.list.urls) == 1 || url != previous.endpoint.url
 	})
 	attempt := call.addAttempt(client.getEndpoint(url), request)
+	attempt.isBulk = true
 	go func() {
 		call.runAttempt(attempt, bulkAttemptTimeout)
 		// A node that refuses bulk requests for load still admits reads and writes.

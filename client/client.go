@@ -36,9 +36,11 @@ type Config struct {
 	DisableEndpointRefresh bool
 	// Endpoints are the URLs of nodes or proxies. Only RefreshEndpoints changes them.
 	Endpoints []string
-	// ClusterID names the only cluster whose answers count. The default is the ID in EndpointList, or in Token. With
+	// ClusterID names the only cluster whose answers count, until a node names its successor. The default is the ID in EndpointList, or in Token. With
 	// none, the client first asks up to 9 endpoints, and needs one ID from a majority of them.
 	ClusterID string
+	// OnSuccessor, unless nil, receives the list of a successor cluster to which the client has moved. It must not call the client.
+	OnSuccessor func(*EndpointList)
 	// Token is the secret that authorizes writes. Reads never send it.
 	Token string
 	// AllowPlaintextTokens permits Token with http endpoints that are not on loopback.
@@ -74,6 +76,11 @@ type Client struct {
 	lifetime  context.Context
 	cancel    context.CancelFunc
 	cluster   clusterBinding
+	lookup    successorLookup
+	// isLookupClient is set in the client that another uses for a lookup.
+	isLookupClient bool
+	// cacheMutex orders the updates of Config.EndpointCacheFile.
+	cacheMutex sync.Mutex
 	// resolver is nil if Config.DialContext resolves names.
 	resolver *failover.Resolver
 	// importLimit, unless zero, limits the entries of an import request.
@@ -125,15 +132,16 @@ func New(config Config) (client *Client, err error) {
 		client.selector.SetNodes(list.urls, list.urlsByZone)
 	}
 	client.cluster.needsMajority = len(list.urls) > 1
+	if list.Succeeds(strings.ToLower(config.ClusterID)) {
+		config.ClusterID = list.clusterID
+	}
 	if err := client.cluster.setID(cmp.Or(config.ClusterID, list.clusterID, publicapi.GetTokenClusterID(config.Token))); err != nil {
 		return nil, err
 	}
 	if err := client.checkList(list); err != nil {
 		return nil, err
 	}
-	if config.EndpointCacheFile != "" {
-		client.loadCachedList()
-	}
+	client.loadCachedList()
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
 	return client, nil
 }

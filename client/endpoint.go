@@ -82,7 +82,7 @@ func (endpoint *endpoint) exchangeRequest(call *call, reply *reply, connection n
 	}
 	switch {
 	case err == nil:
-		err = endpoint.client.cluster.checkResponse(httpResponse)
+		err = endpoint.checkCluster(httpRequest, httpResponse)
 	case isTimeout(err):
 		endpoint.pool.closeConnectionsIdleSince(startedAt)
 	case !errors.Is(err, errDuplicateDownload) && !reply.isAborted():

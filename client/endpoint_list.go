@@ -17,6 +17,7 @@ import (
 type EndpointList struct {
 	clusterID       string
 	version, digest uint64
+	predecessors    []string
 	// urls is sorted, distinct and not empty.
 	urls []string
 	// urlsByZone partitions urls into such slices. It is nil for a list with one zone.
@@ -102,6 +103,9 @@ func ParseEndpointList(content []byte) (*EndpointList, error) {
 	if err == nil {
 		err = list.assignZones(urlsByZone)
 	}
+	if err == nil {
+		list.predecessors, err = publicapi.ParseClusterIDs(document.Predecessors)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -117,5 +121,5 @@ func (list *EndpointList) GetURLs() []string { return slices.Clone(list.urls) }
 
 // MarshalJSON implements json.Marshaler.
 func (list *EndpointList) MarshalJSON() ([]byte, error) {
-	return json.Marshal(publicapi.NewEndpointList(list.clusterID, list.version, list.urls, list.urlsByZone))
+	return json.Marshal(publicapi.NewEndpointList(list.clusterID, list.version, list.urls, list.urlsByZone).WithPredecessors(list.predecessors))
 }

@@ -44,6 +44,9 @@ var (
 	// ErrUnavailable means that the context ended before any node gave a final answer. The error also
 	// wraps the context's error.
 	ErrUnavailable = errors.New("no node gave a final answer")
+	// ErrClusterChanged means that the client has moved to a successor cluster. A write may be saved only in the
+	// predecessor, so read its key. Listings, scans, imports and feeds that the predecessor has begun need a new Client.
+	ErrClusterChanged = errors.New("the client has moved to a successor cluster")
 	// ErrClosed means that the Client or the Watch was closed.
 	ErrClosed = errors.New("the client is closed")
 )

@@ -92,7 +92,7 @@ func (client *Client) UpdateRestoreRun(ctx context.Context, run RestoreRun) erro
 	_, err := client.sendRestoreRequest(ctx, http.MethodPost, url.Values{
 		"generation": {strconv.FormatUint(run.Generation, 10)}, "time": {strconv.FormatInt(time.Now().UnixMilli(), 10)},
 		"id": {run.ID}, "previous": {run.Previous}, "job": {run.Job}, "phase": {strconv.Itoa(int(run.Phase))},
-		"delete_extra_keys": {strconv.FormatBool(run.DeletesExtraKeys)},
+		"delete_extra_keys": {strconv.FormatBool(run.DeletesExtraKeys)}, "source": {run.SourceIDs},
 	})
 	return err
 }

@@ -29,7 +29,8 @@ func (endpoint *endpoint) encodeRequest(attempt *reply, httpRequest *fasthttp.Re
 	header.SetHost(endpoint.base.Host)
 	header.SetRequestURI(endpoint.base.EscapedPath() + request.target)
 	header.Set(publicapi.RequestIDHeader, cmp.Or(attempt.uploadID, newRequestID()))
-	if clusterID := endpoint.client.cluster.getID(); clusterID != "" {
+	clusterID := cmp.Or(request.clusterID, endpoint.client.cluster.getID())
+	if clusterID != "" {
 		header.Set(publicapi.ClusterIDHeader, clusterID)
 	}
 	if endpoint.client.config.DisableKeepAlives {
@@ -46,6 +47,7 @@ func (endpoint *endpoint) encodeRequest(attempt *reply, httpRequest *fasthttp.Re
 	}
 	if request.writeID != "" {
 		header.Set(publicapi.WriteIDHeader, request.writeID)
+		endpoint.client.cluster.countWrites(clusterID, 1)
 	}
 	if request.method == fasthttp.MethodPut || request.method == fasthttp.MethodPost {
 		header.Set(publicapi.SizeHeader, strconv.Itoa(len(request.body)))
@@ -68,7 +70,7 @@ func decodeResponse(httpResponse *fasthttp.Response, reply *reply) {
 		return
 	}
 	header := &httpResponse.Header
-	if reply.status = header.StatusCode(); httpResponse.SkipBody {
+	if reply.status = header.StatusCode(); httpResponse.SkipBody || reply.isBulk {
 		reply.clusterID = string(header.Peek(publicapi.ClusterIDHeader))
 		reply.receivedSize, _ = fasthttp.ParseUint(header.Peek(publicapi.ReceivedSizeHeader))
 	}

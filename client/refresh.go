@@ -33,35 +33,71 @@ func (client *Client) GetEndpoints() []string { return client.GetEndpointList().
 // RefreshEndpoints adopts the list that a node reports, unless the client has a newer one, and saves it in
 // Config.EndpointCacheFile.
 func (client *Client) RefreshEndpoints(ctx context.Context) error {
+	list, err := client.fetchList(ctx)
+	if err != nil || list == nil {
+		return err
+	}
+	return client.adoptAndSaveList(list, false)
+}
+
+// fetchList returns nil if the client's list is current.
+func (client *Client) fetchList(ctx context.Context) (list *EndpointList, _ error) {
 	request := &request{method: http.MethodGet, target: publicapi.EndpointsPath + "?" + publicapi.CompactEndpointsQuery, acceptsGzip: true}
 	if digest := client.GetEndpointList().digest; digest != 0 {
 		request.ifNoneMatch = publicapi.AppendETag(nil, digest)
 	}
-	var list *EndpointList
-	answer, err := client.read(ctx, request, func(reply *reply) bool {
+	_, err := client.read(ctx, request, func(reply *reply) bool {
 		if reply.status != http.StatusOK {
 			return reply.status == http.StatusNotModified && request.ifNoneMatch != nil
 		}
 		list, reply.networkError = ParseEndpointList(reply.body)
 		return list != nil
 	})
-	if err != nil || answer.status == http.StatusNotModified {
+	return list, err
+}
+
+// adoptAndSaveList is adoptList for a list that a node has reported. With keepsURLs, the client takes only its cluster.
+func (client *Client) adoptAndSaveList(list *EndpointList, keepsURLs bool) error {
+	client.cacheMutex.Lock()
+	defer client.cacheMutex.Unlock()
+	previousID, path := client.cluster.getID(), client.config.EndpointCacheFile
+	// Another process may have saved a successor's list, which this one must not replace with the predecessor's.
+	client.loadCachedList()
+	adopted := list
+	if keepsURLs {
+		adopted = new(*client.GetEndpointList())
+		adopted.clusterID, adopted.predecessors, adopted.version, adopted.digest = list.clusterID, list.predecessors, 0, 0
+	}
+	isAdopted, err := client.adoptList(adopted)
+	if !isAdopted {
+		list = client.GetEndpointList()
+	}
+	if list.clusterID != "" && list.clusterID != previousID && client.config.OnSuccessor != nil {
+		client.config.OnSuccessor(list)
+	}
+	if !isAdopted || path == "" {
 		return err
 	}
-	if isAdopted, err := client.adoptList(list); !isAdopted || client.config.EndpointCacheFile == "" {
+	content, err := list.MarshalJSON()
+	if err != nil {
 		return err
 	}
-	return maybe.WriteFile(client.config.EndpointCacheFile, answer.body, 0o644)
+	return maybe.WriteFile(path, content, 0o644)
 }
 
 // adoptList keeps the connections of the endpoints that remain.
 func (client *Client) adoptList(list *EndpointList) (isAdopted bool, err error) {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if client.hasLeft(list.clusterID) {
+		return false, nil
+	}
 	if err := client.checkList(list); err != nil {
 		return false, err
 	}
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	if list.version < client.list.version {
+	if list.clusterID != client.cluster.getID() {
+		client.cluster.moveTo(list.clusterID)
+	} else if list.version < client.list.version {
 		return false, nil
 	}
 	client.list = list
@@ -75,8 +111,13 @@ func (client *Client) adoptList(list *EndpointList) (isAdopted bool, err error) 
 	return true, nil
 }
 
+// hasLeft reports whether clusterID precedes the client's cluster. It needs the mutex.
+func (client *Client) hasLeft(clusterID string) bool {
+	return clusterID != client.cluster.getID() && (client.cluster.findCluster(clusterID) != nil || client.list.Succeeds(clusterID))
+}
+
 func (client *Client) checkList(list *EndpointList) error {
-	if expected := client.cluster.getID(); list.clusterID != "" && list.clusterID != expected {
+	if expected := client.cluster.getID(); list.clusterID != "" && list.clusterID != expected && !list.Succeeds(expected) {
 		return fmt.Errorf("the endpoint list is for cluster %s, expected %q", list.clusterID, expected)
 	}
 	if list.plaintextError != nil && client.config.Token != "" && !client.config.AllowPlaintextTokens {
@@ -85,8 +126,11 @@ func (client *Client) checkList(list *EndpointList) error {
 	return nil
 }
 
-// loadCachedList ignores a file that is missing, damaged or another cluster's. The next refresh replaces it.
+// loadCachedList ignores a file that is missing, damaged or an unrelated cluster's. The next refresh replaces it.
 func (client *Client) loadCachedList() {
+	if client.config.EndpointCacheFile == "" {
+		return
+	}
 	content, _ := os.ReadFile(client.config.EndpointCacheFile)
 	if list, err := ParseEndpointList(content); err == nil {
 		_, _ = client.adoptList(list)

@@ -21,6 +21,8 @@ type request struct {
 	needsToken, acceptsGzip bool
 	// maxResponseSize, unless zero, replaces the default limit.
 	maxResponseSize int
+	// clusterID, unless empty, replaces that of the client.
+	clusterID string
 	// isIDReused means that the caller chose writeID, so an earlier call may have sent it.
 	isIDReused bool
 }
@@ -30,8 +32,9 @@ type reply struct {
 	request  *request
 	endpoint *endpoint
 	// index counts the attempts of the request.
-	index int
-	kind  hedging.AttemptKind
+	index  int
+	kind   hedging.AttemptKind
+	isBulk bool
 	// isAccepted and the times belong to the call's goroutine.
 	isAccepted         bool
 	startedAt, endedAt time.Time
@@ -46,7 +49,7 @@ type reply struct {
 	networkError error
 	isUnsent     bool
 
-	// clusterID and receivedSize are set only for a HEAD request. receivedSize is negative if the response does not state it.
+	// clusterID and receivedSize are set only for a HEAD request, or with isBulk. receivedSize is negative if the response does not state it.
 	clusterID    string
 	receivedSize int
 	status       int

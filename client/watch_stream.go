@@ -94,7 +94,7 @@ func (stream *watchStream) exchangeHeaders(endpoint *endpoint, attempt *reply) e
 	if err := checkRequestID(request, response); err != nil {
 		return err
 	}
-	if err := endpoint.client.cluster.checkResponse(response); err != nil {
+	if err := endpoint.checkCluster(request, response); err != nil {
 		return err
 	}
 	const chunkedLength, minBufferSize = -1, 64

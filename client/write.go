@@ -72,12 +72,12 @@ func NewWriteID() string { return publicapi.NewWriteID().String() }
 // deadline in ctx, the timeout is 15 s.
 func (client *Client) Put(ctx context.Context, key string, value []byte, options ...WriteOption) (WriteResult, error) {
 	// A losing attempt may still be sending the body after Put has returned.
-	return client.write(ctx, key, &request{method: http.MethodPut, body: bytes.Clone(value)}, options)
+	return client.checkFailure(client.write(ctx, key, &request{method: http.MethodPut, body: bytes.Clone(value)}, options))
 }
 
 // Delete removes key, and succeeds also if it is absent. Its results are those of Put.
 func (client *Client) Delete(ctx context.Context, key string, options ...WriteOption) (WriteResult, error) {
-	return client.write(ctx, key, &request{method: http.MethodDelete}, options)
+	return client.checkFailure(client.write(ctx, key, &request{method: http.MethodDelete}, options))
 }
 
 // Resolve settles an earlier write of key. If that write has not taken effect yet, it never will. The
@@ -89,7 +89,7 @@ func (client *Client) Resolve(ctx context.Context, key, writeID string) (WriteRe
 	}
 	call := client.startCall(ctx, newResolveRequest(key, writeID))
 	defer call.stop()
-	return awaitResolution(call, writeID)
+	return client.checkFailure(awaitResolution(call, writeID))
 }
 
 func (client *Client) write(ctx context.Context, key string, request *request, options []WriteOption) (WriteResult, error) {

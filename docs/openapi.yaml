@@ -627,6 +627,27 @@ paths:
         "431": {$ref: "#/components/responses/HeaderTooLarge"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/OtherProblem"}
+  /v1/token-snapshot:
+    parameters:
+      - {$ref: "#/components/parameters/ClusterID"}
+      - {$ref: "#/components/parameters/RequestID"}
+    get:
+      operationId: getTokenSnapshot
+      summary: Get the hashes and rights of the tokens
+      description: Needs the backup or admin role, with no prefix.
+      security: [token: []]
+      parameters:
+        - {name: after, in: query, schema: {type: string}, description: "The next_after of the previous page."}
+        - {name: omit_tokens, in: query, schema: {type: boolean}, description: "Asks only whether catalog_version has changed."}
+      responses:
+        "200": {$ref: "#/components/responses/TokenSnapshot"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "421": {$ref: "#/components/responses/WrongCluster"}
+        "431": {$ref: "#/components/responses/HeaderTooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/OtherProblem"}
   /v1/restore:
     parameters:
       - {$ref: "#/components/parameters/ClusterID"}
@@ -658,6 +679,7 @@ paths:
         - {name: phase, in: query, required: true, schema: {type: integer, minimum: 1, maximum: 4}, description: "Closing, importing, opening or ended."}
         - {name: previous, in: query, schema: {type: string}, description: "GENERATION.PHASE of the last run."}
         - {name: delete_extra_keys, in: query, schema: {type: boolean}, description: "The run deletes the keys that the backup lacks."}
+        - {name: source, in: query, schema: {type: string}, description: "The IDs of the backup's cluster and of its predecessors, separated by spaces."}
       responses:
         "200": {$ref: "#/components/responses/Restore"}
         "400": {$ref: "#/components/responses/BadRequest"}
@@ -784,6 +806,10 @@ components:
       description: The shard's generation.
       headers: *bodyHeaders
       content: {application/json: {schema: {$ref: "#/components/schemas/Generation"}}}
+    TokenSnapshot:
+      description: One page of the tokens.
+      headers: *bodyHeaders
+      content: {application/json: {schema: {$ref: "#/components/schemas/TokenSnapshot"}}}
     Restore:
       description: The last restore.
       headers: *bodyHeaders
@@ -1092,6 +1118,7 @@ components:
         digest: {type: string}
         urls: {type: array, items: {type: string}}
         zones: {type: array, items: {type: array, items: {type: string}}}
+        predecessors: {type: array, items: {$ref: "#/components/schemas/ClusterID"}}
     Shards:
       type: object
       required: [cluster_id, shard_count]
@@ -1100,6 +1127,36 @@ components:
         shard_count: {type: integer}
         token_prefix_base64: {type: string, format: byte}
         token_prefixes: {type: array, items: {type: string}}
+        predecessors: {type: array, items: {$ref: "#/components/schemas/ClusterID"}}
+    TokenSnapshot:
+      type: object
+      required: [cluster_id, catalog_version, confirmed_at, tokens]
+      properties:
+        cluster_id: {$ref: "#/components/schemas/ClusterID"}
+        successor_id: {$ref: "#/components/schemas/ClusterID"}
+        catalog_version: {$ref: "#/components/schemas/Version"}
+        confirmed_at: {type: string, format: date-time}
+        tokens: {type: array, items: {$ref: "#/components/schemas/TokenRecord"}}
+        next_after: {type: string}
+    TokenRecord:
+      type: object
+      required: [sha256, roles, prefixes, holder, created_at_ms]
+      properties:
+        sha256: {type: string}
+        roles: {type: integer, description: "The sum of 1 for write, 2 for admin, 4 for metrics and 8 for backup."}
+        prefixes: {type: array, items: {type: string}}
+        create_only: {type: boolean}
+        rate_limit: {type: integer}
+        holder: {type: string}
+        issuer: {type: string}
+        created_at_ms: {type: integer, format: int64}
+        expires_at_ms: {type: integer, format: int64}
+        unnamed_origin: {type: string}
+        earlier_ids: {type: string}
+        ancestors: {type: string}
+        ancestor_lineages: {type: string}
+        is_from_first_token: {type: boolean}
+        former_chain: {type: string}
     ShardVersion:
       type: object
       required: [version]

@@ -41,6 +41,7 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAn
 		return Summary{}, err
 	}
 	output.summary = Summary{ClusterID: cluster.Sharding.ClusterID, StartedAt: time.Now().UTC(), Generation: getMaxGeneration(states)}
+	output.summary.Predecessors = cluster.Sharding.GetPredecessors()
 	var mutex sync.Mutex
 	err = cluster.ScanValues(ctx, "", func(entries []client.Entry) error {
 		mutex.Lock()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/frames"
@@ -45,8 +46,16 @@ type Summary struct {
 	NewestWriteAt time.Time `json:"newest_write_at,omitzero"`
 	// ShardVersions has each shard's version counter from after the last scan. Earlier releases did not record it.
 	ShardVersions map[int]uint64 `json:"shard_versions,omitempty"`
+	// Predecessors are the clusters that the backup's cluster succeeds.
+	Predecessors []string `json:"predecessors,omitempty"`
 	// Salvage is nil in a complete backup.
 	Salvage *SalvageReport `json:"salvage,omitempty"`
+}
+
+// formatSourceIDs returns client.RestoreRun.SourceIDs. A backup with a malformed ID is still restorable, but has no successor.
+func (summary *Summary) formatSourceIDs() string {
+	ids, _ := publicapi.ParseClusterIDs(append([]string{summary.ClusterID}, summary.Predecessors...))
+	return strings.Join(ids, " ")
 }
 
 func (summary *Summary) countEntry(entry entrycodec.Entry) {

@@ -105,7 +105,7 @@ func (job *restorer) prepareRun(ctx context.Context) error {
 	}
 	job.previous = record
 	job.run = newRun(record, max(job.summary.Generation, getMaxGeneration(states))+1, name, wire.RestoreClosing)
-	job.run.DeletesExtraKeys = job.options.DeleteExtraKeys
+	job.run.DeletesExtraKeys, job.run.SourceIDs = job.options.DeleteExtraKeys, job.summary.formatSourceIDs()
 	if job.options.MayOverwrite {
 		job.run.ID = overwriteRunPrefix + job.run.ID
 	}

@@ -31,9 +31,11 @@ const accessRenewalInterval = 15 * time.Second
 
 // Survivors describes the remaining nodes of a cluster.
 type Survivors struct {
-	Sharding  client.Sharding
-	LostNodes []wire.NodeID
-	ScanPage  func(context.Context, adminapi.SurvivorScan) (adminapi.SurvivorPage, error)
+	Sharding client.Sharding
+	// Predecessors is Summary.Predecessors.
+	Predecessors []string
+	LostNodes    []wire.NodeID
+	ScanPage     func(context.Context, adminapi.SurvivorScan) (adminapi.SurvivorPage, error)
 	// OnShardScanned, unless nil, runs after the last page of each shard.
 	OnShardScanned func()
 	// FallbackPath, unless empty, names an earlier backup that supplies the unreadable keys.
@@ -105,6 +107,7 @@ func (job *salvager) writeBackup(ctx context.Context) (err error) {
 	}
 	summary, report := &job.output.summary, &SalvageReport{LostNodes: job.LostNodes, FallbackStartedAt: job.fallback.StartedAt}
 	*summary = Summary{ClusterID: job.Sharding.ClusterID, StartedAt: time.Now().UTC(), Generation: job.fallback.Generation, ShardVersions: map[int]uint64{}, Salvage: report}
+	summary.Predecessors = job.Predecessors
 	if err := (bulk.Cluster{Sharding: job.Sharding, Parallelism: survivorScanParallelism}).VisitShards(ctx, job.scanShard); err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func AddFlags(command *cobra.Command, defaultTimeout time.Duration) *Flags {
 	flagSet.StringVar(&flags.clusterFile, "cluster", "", "`FILE` with the URLs and the token of a local cluster (cluster.json)")
 	flagSet.StringSliceVar(&flags.endpoints, "endpoints", nil, "comma-separated public `URLs` of nodes")
 	flagSet.StringVar(&flags.endpointsFile, "endpoints-file", "", "`FILE` from \"shiftkv endpoints export\", instead of --endpoints")
-	flagSet.StringVar(&flags.clusterID, "cluster-id", "", "accept answers only from the cluster with this `ID` (default: the ID in the token)")
+	flagSet.StringVar(&flags.clusterID, "cluster-id", "", "accept answers only from the cluster with this `ID`, or its successor (default: the ID in the token)")
 	flagSet.StringSliceVar(&flags.adminURLs, "admin-url", nil, "comma-separated administration `URLs` of nodes")
 	flagSet.StringVar(&flags.tokenFile, "token-file", "", "`FILE` with the token, instead of $"+tokenVariable)
 	flagSet.StringVar(&flags.caFile, "ca-file", "", "`FILE` with the PEM certificates to trust, instead of the system's")
@@ -69,6 +69,7 @@ type Settings struct {
 	Timeout   time.Duration
 
 	getToken             func() (string, error)
+	onSuccessor          func(*client.EndpointList)
 	getAdminNodes        func() ([]*adminNode, error)
 	network              failover.Network
 	allowPlaintextTokens bool
@@ -95,10 +96,11 @@ func (flags *Flags) Load() (Settings, error) {
 		}
 	}
 	if flags.endpointsFile != "" && (len(settings.Endpoints) == 0 || flags.flagSet.Changed("endpoints-file")) {
-		list, err := loadEndpointList(flags.endpointsFile)
+		list, err := loadCurrentList(flags.endpointsFile)
 		if err != nil {
-			return Settings{}, fmt.Errorf("endpoints file %q: %w", flags.endpointsFile, err)
+			return Settings{}, err
 		}
+		settings.onSuccessor = newSuccessorRecorder(flags.endpointsFile, os.Stderr)
 		settings.Endpoints, settings.ClusterID = list.GetURLs(), list.GetClusterID()
 	}
 	if len(settings.Endpoints) == 0 {
@@ -119,7 +121,8 @@ func (flags *Flags) Load() (Settings, error) {
 	return settings.withNewAdminNodes(), err
 }
 
-func loadEndpointList(path string) (*client.EndpointList, error) {
+// LoadEndpointList reads the output of "shiftkv endpoints export".
+func LoadEndpointList(path string) (*client.EndpointList, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -198,7 +201,7 @@ func (settings Settings) newClient(token string) (*client.Client, error) {
 		return nil, errors.New("no endpoints: set --cluster or --endpoints")
 	}
 	return client.New(client.Config{
-		Endpoints: settings.Endpoints, ClusterID: settings.ClusterID, Token: token,
+		Endpoints: settings.Endpoints, ClusterID: settings.ClusterID, Token: token, OnSuccessor: settings.onSuccessor,
 		TLSConfig: settings.network.TLSConfig, AllowPlaintextTokens: settings.allowPlaintextTokens,
 	})
 }

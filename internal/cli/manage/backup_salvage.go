@@ -85,6 +85,11 @@ func (s *session) salvageBackup(ctx context.Context, path string, survivorIDs []
 	if err != nil {
 		return backup.Summary{}, err
 	}
+	node, err := callAdmin(ctx, s, (*adminapi.Client).GetNodeStatus)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	survivors.Predecessors = node.Predecessors
 	var completedCount atomic.Int64
 	survivors.Sharding = client.Sharding{ClusterID: hex.EncodeToString(genesis.ClusterID[:]), ShardCount: genesis.ShardCount}
 	survivors.ScanPage = func(ctx context.Context, scan adminapi.SurvivorScan) (adminapi.SurvivorPage, error) {

@@ -22,7 +22,8 @@ const exitNotMet = 2
 // AddCommands adds this package's commands to root, which must already have those of the packages setup and data.
 func AddCommands(root *cobra.Command) {
 	root.AddCommand(
-		setup.NewParentCommand("token", "Create, list and revoke tokens", newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand()),
+		setup.NewParentCommand("token", "Create, list and revoke tokens", newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand(),
+			newTokenExportCommand(), newTokenImportCommand()),
 		setup.NewParentCommand("relocation", "Start, pause and resume relocation", newRelocationStartCommand(),
 			newPauseCommand("pause", "Pause relocation; rotation continues", true), newPauseCommand("resume", "Resume relocation", false)),
 		setup.NewParentCommand("upgrade", "Follow and finalize a rolling upgrade", newUpgradeStatusCommand(), newUpgradeFinalizeCommand()),
@@ -37,6 +38,7 @@ func AddCommands(root *cobra.Command) {
 			parent.AddCommand(newBackupSalvageCommand())
 		case "cluster":
 			parent.AddCommand(newClusterExportCommand(), newSetFaultsCommand(), newFeedRetentionCommand(), newAcknowledgeDivergenceCommand())
+			parent.AddCommand(newSuccessionCommands()...)
 		}
 	}
 }

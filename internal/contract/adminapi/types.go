@@ -169,6 +169,10 @@ type NodeStatus struct {
 	IsReady        bool         `json:"is_ready"`
 	CatalogVersion wire.Version `json:"catalog_version,string"`
 	Nodes          []Node       `json:"nodes"`
+	// Predecessors, IsFrozen and SuccessorID are those of Succession.
+	Predecessors []string `json:"predecessors,omitempty"`
+	IsFrozen     bool     `json:"is_frozen,omitempty"`
+	SuccessorID  string   `json:"successor_id,omitempty"`
 	// IsPlacementOmitted means that the fields below are empty, for the reasons of ClusterStatus.IsPlacementOmitted.
 	IsPlacementOmitted bool `json:"is_placement_omitted,omitempty"`
 	// Directory is indexed by shard. Index 0 is the system shard.

@@ -41,6 +41,8 @@ const MaxPageLength = 1000
 type ShardsResponse struct {
 	ClusterID  string `json:"cluster_id"`
 	ShardCount int    `json:"shard_count"`
+	// Predecessors are those of the EndpointList.
+	Predecessors []string `json:"predecessors,omitempty"`
 	// TokenPrefixes are the key prefixes to which the request's token is limited, in ascending order. TokenPrefix is the first.
 	TokenPrefix   []byte   `json:"token_prefix_base64,omitempty"`
 	TokenPrefixes []string `json:"token_prefixes,omitempty"`

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
@@ -32,12 +35,37 @@ type EndpointList struct {
 	ClusterID string `json:"cluster_id"`
 	// Version orders the lists of one cluster.
 	Version uint64 `json:"version,string"`
-	// Digest is the list's entity tag. Unlike Version, it changes only with the URLs and their zones.
+	// Digest is the list's entity tag. Unlike Version, it changes only with the URLs, their zones and Predecessors.
 	Digest uint64 `json:"digest,string"`
 	// Patterns are URLs with at most one range, such as {01..16}. Its numbers are padded to the length of the first.
 	Patterns []string `json:"urls"`
 	// Zones repeats the patterns of each zone, if there are several.
 	Zones [][]string `json:"zones,omitempty"`
+	// Predecessors are the IDs of the clusters whose clients move to this one.
+	Predecessors []string `json:"predecessors,omitempty"`
+}
+
+// WithPredecessors returns the list with ids. It changes Digest, so a list may get them only once.
+func (list EndpointList) WithPredecessors(ids []string) EndpointList {
+	if len(ids) > 0 {
+		list.Predecessors, list.Digest = ids, xxhash.Sum64String(fmt.Sprint(list.Digest, ids))|1
+	}
+	return list
+}
+
+// CheckURLs refuses a list whose URLs a client would refuse.
+func (list EndpointList) CheckURLs() error {
+	urls, err := list.ExpandURLs()
+	urlsByZone, zoneErr := list.ExpandZones()
+	if err = cmp.Or(err, zoneErr); err == nil && len(urls) == 0 {
+		err = errors.New("the list has no URL")
+	}
+	for _, url := range append(urls, slices.Concat(urlsByZone...)...) {
+		if err == nil {
+			_, err = ParseBaseURL(url)
+		}
+	}
+	return err
 }
 
 // NewEndpointList merges the URLs that differ only in consecutive numbers. urlsByZone may be nil.
@@ -53,6 +81,19 @@ func NewEndpointList(clusterID string, version uint64, urls []string, urlsByZone
 	}
 	list.Digest = xxhash.Sum64String(content) | 1
 	return list
+}
+
+// NewRosterList returns the list of nodes, and its URLs.
+func NewRosterList(clusterID string, catalogVersion wire.Version, nodes []wire.Node) (_ EndpointList, urls []string) {
+	isListed, urlsByZone := map[string]bool{}, map[string][]string{}
+	for _, node := range nodes {
+		// A replacement may have the URL of the node that it replaces.
+		if !isListed[node.PublicURL] {
+			isListed[node.PublicURL], urls = true, append(urls, node.PublicURL)
+			urlsByZone[node.Zone] = append(urlsByZone[node.Zone], node.PublicURL)
+		}
+	}
+	return NewEndpointList(clusterID, uint64(catalogVersion), urls, slices.Collect(maps.Values(urlsByZone))), urls
 }
 
 func sortURLs(urls []string) []string {

@@ -23,6 +23,8 @@ type RestoreRun struct {
 	Previous string `json:"-"`
 	// DeletesExtraKeys means that the run deletes the keys that its backup lacks. Only a request has it.
 	DeletesExtraKeys bool `json:"-"`
+	// SourceIDs is wire.Restore.SourceIDs. Only a request has it.
+	SourceIDs string `json:"-"`
 }
 
 // GetRevision changes with each run and each phase.

@@ -17,9 +17,10 @@ type Catalog struct {
 	// UnjoinedNodes were added, and have never joined.
 	UnjoinedNodes []wire.NodeID
 	// Tokens decodes the tokens as of Version at each iteration, which any goroutine may start.
-	Tokens   iter.Seq[wire.Token]
-	Settings wire.Settings
-	Restore  wire.Restore
+	Tokens     iter.Seq[wire.Token]
+	Settings   wire.Settings
+	Restore    wire.Restore
+	Succession wire.Succession
 	// Stops was last changed at StopVersion.
 	Stops       wire.StopReservations
 	StopVersion wire.Version
@@ -93,6 +94,8 @@ type CatalogUpdate struct {
 	// RequiredTokens then adds to that condition. Dependencies are the subjects on holders that the update has read.
 	ChecksConflicts bool
 	Dependencies    []string
+	// RequiresVersion keeps admin.Service from narrowing the condition on ExpectedVersion.
+	RequiresVersion bool
 	// Subjects names what an administrative action decides on, even if it changes nothing.
 	Subjects []string
 	// PutInitialKeys and DeleteInitialKeys change Catalog.InitialKeys.
@@ -108,6 +111,8 @@ type CatalogUpdate struct {
 	ResetGroups []*wire.Descriptor
 	// Restore, unless nil, replaces Catalog.Restore.
 	Restore *wire.Restore
+	// Succession, unless nil, replaces Catalog.Succession.
+	Succession *wire.Succession
 	// Stops, unless nil, replaces Catalog.Stops.
 	Stops *wire.StopReservations
 	// Settings, unless nil, replaces the settings.
@@ -147,6 +152,7 @@ type NodeStatus struct {
 	// Nodes is the roster, sorted by ID.
 	Nodes              []wire.Node
 	IsRelocationPaused bool
+	Succession         wire.Succession
 	// Faults are those that the settings name.
 	Faults placement.Faults
 	// AbsentNodes have not answered for many epochs, so other nodes replace their copies.

@@ -60,6 +60,8 @@ type Operations interface {
 	// GetCatalog returns this node's copy of the catalog. With isLinearizable, it first catches up with
 	// the system shard.
 	GetCatalog(isLinearizable bool, done func(Catalog, error))
+	// ObserveSuccession passes Catalog.Succession to observe, now and after each change. It replaces any earlier observer.
+	ObserveSuccession(observe func(wire.Succession))
 	// UpdateCatalog commits update atomically, and returns the new catalog version.
 	UpdateCatalog(update CatalogUpdate, done func(wire.Version, error))
 	// UpdateMetadata commits update in one data shard.

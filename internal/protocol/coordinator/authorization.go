@@ -143,6 +143,8 @@ func (c *Coordinator) AuthorizeKeys(hash wire.Digest, keys []string, createsOnly
 		isOutside := func(key string) bool { return !token.CoversKey(key) }
 		if err == nil && (token.IsCreateOnly && !createsOnly || slices.ContainsFunc(keys, isOutside)) {
 			err = api.ErrForbidden
+		} else if err == nil && c.directory.Catalog.Succession.IsFrozen {
+			err = api.ErrFrozen
 		}
 		done(c.directory.Catalog.Version, err)
 	})

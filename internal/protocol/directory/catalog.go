@@ -27,6 +27,7 @@ const (
 	restoreKey        = "restore"
 	settingsKey       = "settings"
 	stopsKey          = "stops"
+	successionKey     = "succession"
 	catalogDiskPrefix = "c"
 )
 
@@ -51,8 +52,11 @@ type Catalog struct {
 	// RosterVersion is the least version from FenceVersion on whose roster has the same nodes and voters.
 	RosterVersion wire.Version
 	Restore       wire.Restore
+	Succession    wire.Succession
 	// OnRosterChange, unless nil, runs after a merge that may have changed an entry of the roster.
 	OnRosterChange func()
+	// OnSuccessionChange, unless nil, runs after a merge that has changed Succession.
+	OnSuccessionChange func()
 
 	endpoint *rpc.Endpoint
 	records  btree.Map[string, wire.Record]
@@ -62,12 +66,13 @@ type Catalog struct {
 	genesisNodes  []wire.Node
 	genesisTokens []wire.Digest
 	// laterNodes replaces the roster while Version is below laterVersion.
-	laterNodes    []wire.Node
-	laterVersion  wire.Version
-	unjoinedNodes []wire.NodeID
-	stops         wire.StopReservations
-	stopVersion   wire.Version
-	changes       changeLog
+	laterNodes        []wire.Node
+	laterVersion      wire.Version
+	unjoinedNodes     []wire.NodeID
+	stops             wire.StopReservations
+	stopVersion       wire.Version
+	successionVersion wire.Version
+	changes           changeLog
 	// onChange runs after a merge that changed more than tokens and the audit log.
 	onChange func()
 }
@@ -125,6 +130,9 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 	}
 	if update.Restore != nil {
 		addRecord(restoreKey, update.Restore)
+	}
+	if update.Succession != nil {
+		addRecord(successionKey, update.Succession)
 	}
 	if update.Stops != nil {
 		addRecord(stopsKey, update.Stops)
@@ -207,7 +215,7 @@ func (c *Catalog) GetSnapshot() api.Catalog {
 		})
 	}
 	return api.Catalog{
-		Stops: c.stops, StopVersion: c.stopVersion,
+		Stops: c.stops, StopVersion: c.stopVersion, Succession: c.Succession,
 		Version: c.Version, Nodes: c.Roster.Nodes, NextNodeID: c.Roster.NextNodeID, Tokens: visitTokens, Settings: c.Settings, Restore: c.Restore,
 		UnjoinedNodes: c.unjoinedNodes,
 		History:       catalogHistory{records},

@@ -51,7 +51,7 @@ func (d *catalogDelta) addRecord(roster *Roster, record wire.Record) {
 	hasPrefix := func(prefix string) bool { return strings.HasPrefix(record.Key, prefix) }
 	switch {
 	case hasPrefix(tokenKeyPrefix), hasPrefix(catalogtable.AuditKeyPrefix), hasPrefix(subjectKeyPrefix), record.Key == catalogtable.TombstoneCompactionKey:
-	case record.Key == settingsKey, record.Key == restoreKey, record.Key == stopsKey:
+	case record.Key == settingsKey, record.Key == restoreKey, record.Key == stopsKey, record.Key == successionKey:
 		d.hasSettings = true
 	case d.needsRebuild:
 	case hasPrefix(absenceKeyPrefix):
@@ -144,6 +144,12 @@ func (c *Catalog) decodeSettings() {
 	// Snapshots share the previous slice, which decoding would reuse.
 	c.stops, c.stopVersion = wire.StopReservations{}, stopsRecord.Version
 	decodeRecord(stopsRecord, &c.stops)
+	if record, _ := c.records.Get(successionKey); record.Version != c.successionVersion {
+		c.Succession, c.successionVersion = wire.Succession{}, record.Version
+		if decodeRecord(record, &c.Succession); c.OnSuccessionChange != nil {
+			c.OnSuccessionChange()
+		}
+	}
 }
 
 // rebuildRoster decodes every node, and derives all that follows from the roster.

@@ -14,7 +14,7 @@ import (
 // diskRecordTypes lists the values that are stored, on a disk or inside a record of the system shard.
 var diskRecordTypes = []Value{
 	new(Descriptor), new(State), new(Entry), new(HardState), new(Record), new(Node), new(Token), new(Settings), new(HolderState), new(Restore),
-	new(StopReservations), new(RetainedValues), new(QueueBounds), new(FeedCursor),
+	new(StopReservations), new(Succession), new(RetainedValues), new(QueueBounds), new(FeedCursor),
 }
 
 func newValueOfType(example Value) Value {

@@ -36,6 +36,8 @@ type Restore struct {
 	MaxWriteIDLead time.Duration
 	// DerivedIDResolvedAt is unused. It reserves the position of a field of formats 4 to 6.
 	DerivedIDResolvedAt Timestamp
+	// SourceIDs has the ID of the cluster whose backup the run stores, and then those of its predecessors, separated by spaces.
+	SourceIDs string
 }
 
 // AdvancePhase raises the Phase of the current run to phase.

@@ -104,6 +104,10 @@ func getSubjects(actor wire.Token, request any) (subjects, dependencies []string
 		if request.SetsFaults() {
 			subjects = append(subjects, "faults")
 		}
+	case adminapi.SuccessionChange:
+		if request.Freeze != nil {
+			subjects = append(subjects, "freeze")
+		}
 	case adminapi.ShardSelection:
 		subjects = formatSubjects("divergence", request.Shards...)
 	case adminapi.ShardRestore:

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -56,6 +57,9 @@ func (s *Service) StartRestore(ctx context.Context, actor wire.Token, request ad
 	}
 	if !request.AcceptsDataLoss {
 		return request, adminapi.ErrRefused.WithDetail("accept_data_loss must be set")
+	}
+	if catalog, err := s.GetCatalog(ctx, true); err != nil || catalog.Succession.IsFrozen {
+		return request, cmp.Or(err, CheckRestoreAllowed(catalog.Succession))
 	}
 	status, err := s.GetClusterStatus(ctx, actor)
 	switch {

@@ -44,7 +44,7 @@ func findUnnamedOrigin(token wire.Token, isSamePerson func(first, second string)
 // ReviewAccess implements adminapi.ReviewAccess.
 func (s *Service) ReviewAccess(ctx context.Context, actor wire.Token, request adminapi.ReviewRequest) (review adminapi.Review, err error) {
 	_, err = s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
-		catalog.Tokens = addFirstAncestor(catalog.Tokens, s.Genesis)
+		catalog.Tokens = addFirstAncestor(catalog.Tokens, s.getTokenOrigin(catalog))
 		if review, update, err = planReview(catalog, s.Genesis.Nodes, actor, request); request.IsDryRun {
 			return api.CatalogUpdate{}, err
 		}
@@ -55,6 +55,15 @@ func (s *Service) ReviewAccess(ctx context.Context, actor wire.Token, request ad
 
 // format1AncestorID stands for the unknown creators of a token from format version 1, which recorded no origin.
 const format1AncestorID = "format-1"
+
+// getTokenOrigin returns the cluster file from which the tokens of formats 1 and 2 descend. A successor does not know
+// that of its imported tokens, and so assumes format 1.
+func (s *Service) getTokenOrigin(catalog api.Catalog) wire.Genesis {
+	if len(catalog.Succession.Predecessors) > 0 {
+		return wire.Genesis{}
+	}
+	return s.Genesis
+}
 
 // addFirstAncestor completes the ancestors of the tokens whose chain starts under format version 1 or 2.
 func addFirstAncestor(tokens iter.Seq[wire.Token], genesis wire.Genesis) iter.Seq[wire.Token] {

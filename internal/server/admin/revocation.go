@@ -41,7 +41,7 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 	var revoked []wire.Token
 	version, err := s.updateCatalog(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
 		revoked, update, err = planRevocation(catalog, actor, request, now)
-		if err == nil && s.Genesis.FirstVersion == 0 && len(request.IDs) > 0 && !request.KeepsCreated {
+		if err == nil && s.getTokenOrigin(catalog).FirstVersion == 0 && len(request.IDs) > 0 && !request.KeepsCreated {
 			err = checkFormat1Children(slices.Collect(catalog.Tokens), revoked, actor)
 		}
 		if request.IsDryRun {

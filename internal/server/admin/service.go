@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -40,7 +41,7 @@ func (s *Service) GetCatalog(ctx context.Context, isLinearizable bool) (api.Cata
 // CommitUpdate commits update unless a change after version conflicts with it. It then fails with api.ErrPreconditionFailed.
 func (s *Service) CommitUpdate(ctx context.Context, version wire.Version, update api.CatalogUpdate) (wire.Version, error) {
 	update.ExpectedVersion = version
-	update.ChecksConflicts = update.ChecksConflicts || version != 0 && len(update.RequiredTokens) == 0
+	update.ChecksConflicts = update.ChecksConflicts || version != 0 && !update.RequiresVersion && len(update.RequiredTokens) == 0
 	return api.Call(ctx, s.Backend, func(operations api.Operations, done func(wire.Version, error)) {
 		operations.UpdateCatalog(update, done)
 	})
@@ -60,13 +61,13 @@ func (s *Service) updateCatalog(ctx context.Context, actor wire.Token, plan func
 		}
 		update, err := plan(catalog)
 		if err == nil {
-			err = orderUpdate(ctx, catalog, &update)
+			err = cmp.Or(checkSuccessionAllows(catalog.Succession, update), orderUpdate(ctx, catalog, &update))
 		}
 		recordCount := len(update.PutNodes) + len(update.DeleteNodes) + len(update.PutTokens) + len(update.DeleteTokens) + len(update.Subjects)
-		if err != nil || update.Settings == nil && update.Restore == nil && update.Stops == nil && recordCount == 0 {
+		if err != nil || update.Settings == nil && update.Restore == nil && update.Stops == nil && update.Succession == nil && recordCount == 0 {
 			return catalog.Version, err
 		}
-		if len(update.RequiredTokens) == 0 {
+		if len(update.RequiredTokens) == 0 && !update.RequiresVersion {
 			update.RequiredTokens, update.ChecksConflicts = []wire.Digest{actor.Hash}, true
 		}
 		version, err := s.CommitUpdate(ctx, catalog.Version, update)

@@ -144,6 +144,7 @@ func DescribeNodeStatus(status api.NodeStatus) adminapi.NodeStatus {
 	document := adminapi.NodeStatus{
 		ID: status.ID, ClusterID: hex.EncodeToString(status.ClusterID[:]), ShardCount: status.ShardCount,
 		FormatVersion: int(status.Formats.Active), ProgramFormat: status.Formats.Newest, IsReady: status.IsReady, CatalogVersion: status.CatalogVersion,
+		Predecessors: status.Succession.Predecessors, IsFrozen: status.Succession.IsFrozen, SuccessorID: status.Succession.SuccessorID,
 		Nodes: DescribeNodes(status.Nodes), GroupCount: status.GroupCount, Counters: status.Counters,
 	}
 	for _, group := range status.Directory {

@@ -40,6 +40,7 @@ type tokenRoute struct {
 // Writes and resolutions have no row: the backend checks their tokens again, which the simulator tests.
 var publicTokenRoutes = []tokenRoute{
 	{method: "GET", target: "/v1/shards", source: api.SourceAnyShard},
+	{method: "GET", target: "/v1/token-snapshot", source: api.SourceAnyShard},
 	{method: "GET", target: "/v1/keys", source: api.SourceAnyShard},
 	{method: "GET", target: "/v1/shards/scan?shard=1", source: api.SourceAnyShard},
 	{method: "GET", target: "/v1/shards/version?shard=1", source: api.SourceAnyShard},
@@ -74,6 +75,8 @@ var adminTokenRoutes = []tokenRoute{
 	{method: "POST", target: "/v1/explain", body: `{"key": "newsroom/a"}`, placement: []string{"value_holders", `"members":[0`}},
 	{method: "POST", target: "/v1/tokens/create", body: "{}"},
 	{method: "POST", target: "/v1/tokens/revoke", body: "{}"},
+	{method: "POST", target: "/v1/tokens/import", body: "{}"},
+	{method: "POST", target: "/v1/succession", body: "{}"},
 	{method: "POST", target: "/v1/nodes/add", body: "{}"},
 	{method: "POST", target: "/v1/nodes/drain", body: "{}"},
 	{method: "POST", target: "/v1/nodes/undrain", body: "{}"},

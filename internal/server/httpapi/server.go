@@ -105,6 +105,17 @@ func (server *Server) bindListeners(lifetime context.Context, config Config, wra
 	if err != nil {
 		return fmt.Errorf("public listener: %w", err)
 	}
+	_, err = api.Call(lifetime, config.Backend, func(operations api.Operations, done func(struct{}, error)) {
+		operations.ObserveSuccession(func(record wire.Succession) {
+			if record.IsRetired() {
+				go server.public.EndEventStreams(publicHandler.Retire(record))
+			}
+		})
+		done(struct{}{}, nil)
+	})
+	if err != nil {
+		return err
+	}
 	go adminHandler.MonitorStalls()
 	server.admin, err = listener.Bind(lifetime, listener.Config{
 		Address: config.AdminListen, TLSFiles: config.AdminTLS, Logger: config.Logger, UseNetHTTP: true,

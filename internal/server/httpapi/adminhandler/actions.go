@@ -38,6 +38,8 @@ func (handler *Handler) addOperationRoutes() {
 	addAction(handler, adminapi.ReviewAccess, service.ReviewAccess)
 	addAction(handler, adminapi.CreateTokens, service.CreateTokens)
 	addAction(handler, adminapi.RevokeTokens, service.RevokeTokens)
+	addAction(handler, adminapi.ImportTokens, service.ImportTokens)
+	addAction(handler, adminapi.ChangeSuccession, service.ChangeSuccession)
 	addAction(handler, adminapi.AddNodes, service.AddNodes)
 	addAction(handler, adminapi.DrainNodes, service.DrainNodes)
 	addAction(handler, adminapi.UndrainNodes, service.UndrainNodes)

@@ -41,3 +41,8 @@ func (emptyHistory) VisitRevokedTokens(func(wire.Digest, string) bool) {}
 func (emptyHistory) GetSubjectVersion(string) wire.Version { return 0 }
 
 func (emptyHistory) GetCompactionVersion() wire.Version { return 0 }
+
+// ObserveSuccession implements api.Operations.
+func (backend *Backend) ObserveSuccession(observe func(wire.Succession)) {
+	observe(backend.Status.Succession)
+}

@@ -34,6 +34,8 @@ func GetProblem(err error) *publicapi.Problem {
 		return publicapi.ErrInvalidWriteID.WithDetail("%v", api.ErrWriteIDInFuture)
 	case errors.Is(err, api.ErrRestoring):
 		return publicapi.ErrUnavailable.WithDetail("a restore of the shard is not complete")
+	case errors.Is(err, api.ErrFrozen):
+		return publicapi.ErrUnavailable.WithDetail("the cluster is frozen for a move to its successor, and accepts no writes")
 	case errors.Is(err, api.ErrImportRefused):
 		return publicapi.ErrImportEnded.WithDetail("%v", err)
 	case errors.Is(err, api.ErrImportLimit):

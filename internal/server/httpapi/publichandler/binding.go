@@ -15,10 +15,13 @@ import (
 // which a proxy may remove. They lead the query, so that they are never an unencoded part of a key.
 var headerParameters = regexp.MustCompile(`^(?:request_id=([\w-]{1,64})(?:&|$))?(?:attempt=(hedge|retry)(?:&|$))?(?:known_version=(\d{1,20})(?:&|$))?(?:write_id=([^&]*)(?:&|$))?`)
 
-// routeBoundRequest refuses a request for another cluster.
+// routeBoundRequest refuses a request for another cluster, or for a retired one.
 func (handler *Handler) routeBoundRequest(request *listener.Request) (operation string, result listener.Response) {
 	if expected, isPresent := request.Headers.GetHeader(publicapi.ClusterIDHeader); isPresent && !isSameClusterID(expected, handler.node.ClusterID) {
-		return "other", newWrongClusterResponse(request, handler.node.ClusterID)
+		return "other", newWrongClusterResponse(request, publicapi.ErrWrongCluster.WithDetail("this node belongs to cluster %s", handler.node.ClusterID))
+	}
+	if retired := handler.retirement.Load(); retired != nil && !isServedAfterRetirement(request) {
+		return "other", newWrongClusterResponse(request, retired.problem)
 	}
 	return handler.routeRequest(request)
 }
@@ -27,8 +30,7 @@ func isSameClusterID(expected []byte, clusterID string) bool {
 	return string(expected) == clusterID || bytes.EqualFold(expected, []byte(clusterID))
 }
 
-func newWrongClusterResponse(request *listener.Request, clusterID string) listener.Response {
-	problem := publicapi.ErrWrongCluster.WithDetail("this node belongs to cluster %s", clusterID)
+func newWrongClusterResponse(request *listener.Request, problem *publicapi.Problem) listener.Response {
 	if request.Method != http.MethodPut && request.Method != http.MethodDelete {
 		return listener.NewProblemResponse(problem)
 	}

@@ -39,10 +39,11 @@ var bulkRoutes = map[string]map[string]bulkRoute{
 		http.MethodGet:  {"other", wire.RoleWrite, []string{"run", "shards", "fence", "max_version", "transient"}, (*Handler).serveRun},
 		http.MethodPost: {"other", wire.RoleWrite, []string{"run", "shards", "fence", "max_version", "action"}, (*Handler).serveRun},
 	},
-	publicapi.OpenRunsPath: {http.MethodGet: {"other", wire.RoleWrite | wire.RoleAdmin, []string{"shards"}, (*Handler).serveOpenRuns}},
+	publicapi.OpenRunsPath:      {http.MethodGet: {"other", wire.RoleWrite | wire.RoleAdmin, []string{"shards"}, (*Handler).serveOpenRuns}},
+	publicapi.TokenSnapshotPath: {http.MethodGet: {"other", wire.RoleAdmin | wire.RoleBackup, []string{"after", "omit_tokens"}, (*Handler).serveTokenSnapshot}},
 	publicapi.RestorePath: {
 		http.MethodGet:  {"other", wire.RoleAdmin, nil, (*Handler).serveRestoreRun},
-		http.MethodPost: {"other", wire.RoleAdmin, []string{"generation", "time", "id", "job", "phase", "previous", "delete_extra_keys"}, (*Handler).serveUpdateRestoreRun},
+		http.MethodPost: {"other", wire.RoleAdmin, []string{"generation", "time", "id", "job", "phase", "previous", "delete_extra_keys", "source"}, (*Handler).serveUpdateRestoreRun},
 	},
 	publicapi.SalvagePath: {
 		http.MethodGet:  {"other", wire.RoleAdmin, []string{"shard", "start"}, (*Handler).serveLossCheck},
@@ -79,11 +80,12 @@ func (handler *Handler) serveBulkRoute(routes map[string]bulkRoute, request *lis
 
 // serveShards handles GET /v1/shards.
 func (handler *Handler) serveShards(_ *listener.Request, token wire.Token, _ *queryParameters) listener.Response {
-	status, err := handler.node.GetCachedStatus()
+	// The cached status may be older than the confirmation of token, and so lack a predecessor.
+	status, err := handler.node.GetStatus()
 	if err != nil {
 		return listener.NewProblemResponse(nodeaccess.GetProblem(err))
 	}
-	document := publicapi.ShardsResponse{ClusterID: hex.EncodeToString(status.ClusterID[:]), ShardCount: status.ShardCount}
+	document := publicapi.ShardsResponse{ClusterID: hex.EncodeToString(status.ClusterID[:]), ShardCount: status.ShardCount, Predecessors: status.Succession.Predecessors}
 	if token.Prefix != "" {
 		document.TokenPrefix, document.TokenPrefixes = []byte(token.Prefix), token.GetPrefixes()
 	}

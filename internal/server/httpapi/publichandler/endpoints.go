@@ -2,11 +2,9 @@ package publichandler
 
 import (
 	"bytes"
-	"maps"
 	"math/rand/v2"
 	"net/http"
 	"regexp"
-	"slices"
 	"sync"
 
 	"github.com/valyala/fasthttp"
@@ -30,6 +28,9 @@ func (handler *Handler) serveEndpoints(request *listener.Request) listener.Respo
 		return listener.NewProblemResponse(publicapi.ErrNotReady)
 	}
 	list := handler.endpointCache.getList(handler.node.ClusterID, status)
+	if retired := handler.retirement.Load(); retired != nil {
+		list = retired.endpoints
+	}
 	if _, query := listener.SplitTarget(request.Target); !bytes.Equal(query, []byte(publicapi.CompactEndpointsQuery)) {
 		return handler.chargeResponse(request, list.plainSize, list.newPlainResponse)
 	}
@@ -68,22 +69,20 @@ func (cache *endpointCache) getList(clusterID string, status api.NodeStatus) *en
 	if cache.list != nil && cache.list.catalogVersion == status.CatalogVersion {
 		return cache.list
 	}
-	list := &encodedEndpoints{catalogVersion: status.CatalogVersion}
-	isListed, urlsByZone := map[string]bool{}, map[string][]string{}
-	for _, node := range status.Nodes {
-		if isListed[node.PublicURL] {
-			continue // A replacement may have the URL of the node that it replaces.
-		}
-		isListed[node.PublicURL] = true
-		list.urls = append(list.urls, node.PublicURL)
-		urlsByZone[node.Zone] = append(urlsByZone[node.Zone], node.PublicURL)
-		list.plainSize += len(node.PublicURL) + len(`"",`)
+	document, urls := publicapi.NewRosterList(clusterID, status.CatalogVersion, status.Nodes)
+	cache.list = encodeEndpoints(document.WithPredecessors(status.Succession.Predecessors), urls)
+	cache.list.catalogVersion = status.CatalogVersion
+	return cache.list
+}
+
+func encodeEndpoints(document publicapi.EndpointList, urls []string) *encodedEndpoints {
+	list := &encodedEndpoints{urls: urls}
+	for _, url := range urls {
+		list.plainSize += len(url) + len(`"",`)
 	}
-	document := publicapi.NewEndpointList(clusterID, uint64(status.CatalogVersion), list.urls, slices.Collect(maps.Values(urlsByZone)))
 	if list.digest, list.compact = document.Digest, listener.NewJSONResponse(document).Body; len(list.compact) >= minCompressedSize {
 		list.compressed = fasthttp.AppendGzipBytes(nil, list.compact)
 	}
-	cache.list = list
 	return list
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -33,6 +34,8 @@ type Handler struct {
 	endpointCache            endpointCache
 	uploads                  uploadTable
 	readCalls                sync.Pool
+	// retirement is nil until the cluster has a successor.
+	retirement atomic.Pointer[retirement]
 }
 
 // Config configures a Handler.

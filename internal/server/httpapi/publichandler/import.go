@@ -173,7 +173,7 @@ func (handler *Handler) importEntries(origin listener.Origin, entries []entrycod
 // getImportProblem never reports a step that has started as refused for load: it may still commit a page.
 func getImportProblem(err error) *publicapi.Problem {
 	problem := nodeaccess.GetProblem(err)
-	if problem.Status < http.StatusInternalServerError || errors.Is(err, api.ErrRestoring) {
+	if problem.Status < http.StatusInternalServerError || errors.Is(err, api.ErrRestoring) || errors.Is(err, api.ErrFrozen) {
 		return problem
 	}
 	return publicapi.ErrOutcomeUnknown.WithDetail("%s", problem.Title)

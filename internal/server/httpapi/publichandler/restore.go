@@ -1,7 +1,9 @@
 package publichandler
 
 import (
+	"cmp"
 	"context"
+	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -40,7 +42,7 @@ func (handler *Handler) serveRestoreRun(*listener.Request, wire.Token, *queryPar
 	}
 	isDiskFull, probeErr := nodeaccess.CallWithTimeout(handler.node, api.Operations.ProbeDiskSpace) // Aborting a restore must work without holders.
 	catalog, err := nodeaccess.CallWithTimeout(handler.node, func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(true, done) })
-	return newRestoreResponse(catalog.Restore, clusterTime, isDiskFull, probeErr != nil, err)
+	return newRestoreResponse(catalog.Restore, clusterTime, isDiskFull, probeErr != nil, cmp.Or(err, admin.CheckRestoreAllowed(catalog.Succession)))
 }
 
 // serveUpdateRestoreRun handles POST /v1/restore. A delayed or repeated request never takes a run back.
@@ -51,6 +53,10 @@ func (handler *Handler) serveUpdateRestoreRun(request *listener.Request, token w
 		if runID == "" || max(len(runID), len(job)) > publicapi.MaxRestoreIDSize {
 			query.recordMalformed("id must not be empty, and id and job must have at most %d bytes", publicapi.MaxRestoreIDSize)
 		}
+		sourceIDs, err := publicapi.ParseClusterIDs(strings.Fields(query.values.Get("source")))
+		if err != nil {
+			query.recordMalformed("invalid source: %v", err)
+		}
 		if query.problem != nil {
 			return listener.NewProblemResponse(query.problem)
 		}
@@ -58,6 +64,7 @@ func (handler *Handler) serveUpdateRestoreRun(request *listener.Request, token w
 			switch {
 			case change.generation > record.MaxGeneration && query.values.Get("previous") == describeRestoreRun(*record).GetRevision():
 				record.Generation, record.RunID, record.Job, record.Phase = change.generation, runID, job, phase
+				record.SourceIDs = strings.Join(sourceIDs, " ")
 				record.RaiseGeneration(change.generation, change.clusterTime)
 			case change.generation == record.Generation && runID == record.RunID && (record.Phase != wire.RestoreEnded || phase == wire.RestoreEnded):
 				record.AdvancePhase(phase, deletesExtraKeys)

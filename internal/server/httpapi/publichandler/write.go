@@ -139,7 +139,7 @@ func getUnknownOutcomeProblem(err error) *publicapi.Problem {
 		return publicapi.ErrWriteIDRequired.WithDetail(format, api.ErrWriteIDRequired, writeIDAdvice)
 	case errors.Is(err, api.ErrPreconditionFailed):
 		return publicapi.ErrPreconditionFailed.WithDetail(format, api.ErrWriteIDRequired, writeIDAdvice)
-	case errors.Is(err, api.ErrShardFull), errors.Is(err, api.ErrDiskFull), errors.Is(err, api.ErrRestoring):
+	case errors.Is(err, api.ErrShardFull), errors.Is(err, api.ErrDiskFull), errors.Is(err, api.ErrRestoring), errors.Is(err, api.ErrFrozen):
 		return nodeaccess.GetProblem(err)
 	default:
 		return publicapi.ErrOutcomeUnknown

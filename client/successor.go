@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	successorLookupTimeout = 2 * time.Second
+	// successorLookupInterval follows a lookup that has found no successor.
+	successorLookupInterval = time.Second
+)
+
+// successorLookup runs one lookup at a time, which alone uses retryAt.
+type successorLookup struct {
+	calls   singleflight.Group
+	retryAt time.Duration
+}
+
+// checkCluster refuses the answer of another cluster. Such a node, or a retired one, may name a successor, which the
+// client adopts before its call continues.
+func (endpoint *endpoint) checkCluster(request *fasthttp.Request, response *fasthttp.Response) error {
+	client := endpoint.client
+	err, isMisdirected := client.cluster.checkResponse(response), response.StatusCode() == http.StatusMisdirectedRequest
+	if err == nil && !isMisdirected {
+		return nil
+	}
+	requestedID := string(request.Header.Peek(publicapi.ClusterIDHeader))
+	if isMisdirected && len(request.Header.Peek(publicapi.WriteIDHeader)) > 0 {
+		client.cluster.countWrites(requestedID, -1)
+	}
+	nodeClusterID, parseErr := publicapi.ParseClusterID(string(response.Header.Peek(publicapi.ClusterIDHeader)))
+	if parseErr == nil && !client.isLookupClient && requestedID == client.cluster.getID() {
+		// The first response binds a client with one URL, also if it is from a retired cluster.
+		_ = client.cluster.setID(nodeClusterID)
+		_, _, _ = client.lookup.calls.Do("", func() (any, error) {
+			if client.getTime() >= client.lookup.retryAt && !client.lookUpSuccessor(endpoint.url, nodeClusterID) {
+				client.lookup.retryAt = client.getTime() + successorLookupInterval
+			}
+			return nil, nil
+		})
+	}
+	return err
+}
+
+// lookUpSuccessor asks the node at url, which belongs to nodeClusterID, for its endpoint list. It reports whether the
+// client has moved to that list's cluster.
+func (client *Client) lookUpSuccessor(url, nodeClusterID string) bool {
+	config, previousID := client.config, client.cluster.getID()
+	lookup, err := New(Config{Endpoints: []string{url}, ClusterID: nodeClusterID, TLSConfig: config.TLSConfig, DialContext: config.DialContext})
+	if err != nil {
+		return false
+	}
+	defer lookup.Close()
+	lookup.isLookupClient, lookup.resolver = true, client.resolver
+	ctx, cancel := context.WithTimeout(client.lifetime, successorLookupTimeout)
+	defer cancel()
+	list, err := lookup.fetchList(ctx)
+	if err != nil || !list.Succeeds(previousID) {
+		return false
+	}
+	// Fixed URLs, such as that of a load balancer, stay if they lead to the successor.
+	hasFixedURLs := config.EndpointList == nil || config.DisableEndpointRefresh
+	// A cache file that cannot be written must not fail the call.
+	_ = client.adoptAndSaveList(list, hasFixedURLs && nodeClusterID == list.clusterID)
+	return client.cluster.getID() != previousID
+}
+
+// Succeeds reports whether the list's cluster replaces the one with clusterID, directly or not.
+func (list *EndpointList) Succeeds(clusterID string) bool {
+	return slices.Contains(list.predecessors, clusterID)
+}
+
+// checkFailure makes a failed write unknown if a predecessor may have saved it. The successor's answer says nothing about that.
+func (client *Client) checkFailure(result WriteResult, err error) (WriteResult, error) {
+	if result.Outcome != OutcomeFailed {
+		return result, err
+	}
+	if id, parseErr := publicapi.ParseWriteID(result.WriteID); parseErr == nil && client.cluster.mayPredecessorHaveWrite(wire.WriteID(id).GetTimestamp()) {
+		return WriteResult{Outcome: OutcomeUnknown, WriteID: result.WriteID}, ErrClusterChanged
+	}
+	return result, err
+}

@@ -1,0 +1,146 @@
+package manage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/tokenfile"
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+)
+
+func newTokenExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write the hashes and rights of all tokens to a file",
+		Long: `Write the hashes and rights of all tokens to FILE, for "shiftkv token import" in a successor cluster. It has no secret.
+The command uses the public URLs, and needs one available shard and the role backup or admin.
+
+Only the file of a retired cluster is final. Any other lacks the revocations that follow it.`,
+		Example: "  shiftkv token export tokens.json",
+		Args:    cobra.ExactArgs(1),
+	}
+	return setRunner(command, func(ctx context.Context, s *session, arguments []string) error {
+		cluster, err := s.settings.NewWriteClient()
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		ctx, cancel := context.WithTimeout(ctx, s.settings.Timeout)
+		defer cancel()
+		snapshot, err := cluster.GetTokenSnapshot(ctx, client.TokenSnapshot{})
+		if err == nil {
+			err = tokenfile.Save(arguments[0], snapshot)
+		}
+		if err != nil {
+			return fmt.Errorf("export the tokens: %w", err)
+		}
+		state := "The file is final."
+		if snapshot.SuccessorID == "" {
+			state = "The cluster is not retired, so the file lacks later revocations."
+		}
+		s.reportf("Exported %d tokens of cluster %s. %s", len(snapshot.Tokens), snapshot.ClusterID, state)
+		return nil
+	})
+}
+
+type tokenImportOptions struct {
+	revokedIDs, revokedHolders        []string
+	acceptsLaterRevocations, isDryRun bool
+}
+
+func newTokenImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Take over the tokens of this cluster's predecessor",
+		Long: `Store the tokens in FILE, which is from "shiftkv token export" or the tokens.json of an archive. Their secrets then work here.
+The command needs the token of "shiftkv cluster init", and can be repeated.
+
+The file must be from after "shiftkv cluster retire", so that it has every revocation. If the old cluster is lost, list
+the revocations since the file's time with --revoked and --revoked-holder, and add --accept-later-revocations.
+That imports only the tokens whose one role is write.`,
+		Example: "  shiftkv token import tokens.json",
+		Args:    cobra.ExactArgs(1),
+	}
+	var options tokenImportOptions
+	flags := command.Flags()
+	flags.StringSliceVar(&options.revokedIDs, "revoked", nil, "leave out the tokens with these `IDS`, their replacements and what they created")
+	flags.StringArrayVar(&options.revokedHolders, "revoked-holder", nil, "leave out every token that this person held or issued; repeatable")
+	flags.BoolVar(&options.acceptsLaterRevocations, "accept-later-revocations", false, "accept a file that is not final: a token that was revoked later, and is not left out, works again")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and count the tokens, but store none")
+	return setRunner(command, func(ctx context.Context, s *session, arguments []string) error {
+		snapshot, err := tokenfile.Load(arguments[0])
+		if err != nil {
+			return err
+		}
+		return s.importTokens(ctx, snapshot, options)
+	})
+}
+
+func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapshot, options tokenImportOptions) error {
+	node, err := callAdmin(ctx, s, (*adminapi.Client).GetNodeStatus)
+	if err != nil {
+		return err
+	}
+	isFinal := snapshot.SuccessorID == node.ClusterID
+	if !isFinal && !options.acceptsLaterRevocations {
+		return fmt.Errorf("nothing was imported, because the file may have tokens that were revoked after %s. Retire cluster %s in favor of this one, and export again. "+
+			`If it is lost, issue new tokens, or see "shiftkv token import --help"`, formatTime(snapshot.ConfirmedAt), snapshot.ClusterID)
+	}
+	records, err := s.selectImportedTokens(snapshot.Tokens, options, isFinal)
+	if err != nil {
+		return fmt.Errorf("nothing was imported: %w", err)
+	}
+	request := adminapi.ImportTokensRequest{ClusterID: snapshot.ClusterID, SuccessorID: snapshot.SuccessorID, AcceptsLaterRevocations: options.acceptsLaterRevocations}
+	var total adminapi.ImportedTokens
+	// The node checks every token before it stores the first.
+	for _, request.IsDryRun = range slices.Compact([]bool{true, options.isDryRun}) {
+		total = adminapi.ImportedTokens{}
+		for request.Tokens = range slices.Chunk(records, adminapi.MaxTokensPerRequest) {
+			result, err := sendAction(ctx, s, adminapi.ImportTokens, request)
+			if err != nil {
+				return fmt.Errorf("import the tokens: %w", err)
+			}
+			total.StoredCount, total.RevokedCount = total.StoredCount+result.StoredCount, total.RevokedCount+result.RevokedCount
+		}
+	}
+	format := "Imported %d tokens. Left out %d that this cluster has revoked.\n"
+	if options.isDryRun {
+		format = "Would import %d tokens, and leave out %d that this cluster has revoked.\n"
+	}
+	_, err = fmt.Fprintf(s.output, format, total.StoredCount, total.RevokedCount)
+	return err
+}
+
+func (s *session) selectImportedTokens(records []publicapi.TokenRecord, options tokenImportOptions, isFinal bool) (selected []publicapi.TokenRecord, err error) {
+	tokens := make([]wire.Token, len(records))
+	for index, record := range records {
+		if tokens[index], err = record.ToToken(); err != nil {
+			return nil, err
+		}
+	}
+	if tokens, err = admin.ExcludeRevoked(tokens, options.revokedIDs, options.revokedHolders); err != nil {
+		return nil, err
+	}
+	if len(tokens) < len(records) {
+		s.reportf("Leaving out %d tokens for --revoked and --revoked-holder.", len(records)-len(tokens))
+	}
+	for _, token := range tokens {
+		if isFinal || token.Roles == wire.RoleWrite {
+			selected = append(selected, publicapi.NewTokenRecord(token))
+		} else {
+			s.reportf("Leaving out token %s of %q, which can do more than write. Issue a new one.", admin.GetTokenID(token.Hash), token.Holder)
+		}
+	}
+	if len(selected) == 0 {
+		return nil, errors.New("no token remains")
+	}
+	return selected, nil
+}

@@ -1,0 +1,82 @@
+// Package tokenfile stores a snapshot of a cluster's tokens, from which a successor cluster can take them over.
+package tokenfile
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/text/transform"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/textfile"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+)
+
+// maxConfirmationAge is the age at which a Refresher rewrites a file whose tokens have not changed.
+const maxConfirmationAge = time.Minute
+
+// Load reads the file that Save has written.
+func Load(path string) (snapshot client.TokenSnapshot, _ error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return snapshot, err
+	}
+	if content, _, err = transform.Bytes(textfile.NewDecoder(), content); err == nil {
+		err = json.Unmarshal(content, &snapshot)
+	}
+	if err == nil {
+		_, err = publicapi.ParseClusterID(snapshot.ClusterID)
+	}
+	if err == nil && (snapshot.ConfirmedAt.IsZero() || snapshot.NextAfter != "") {
+		err = errors.New("it lacks confirmed_at, or is one page of several")
+	}
+	if err != nil {
+		return client.TokenSnapshot{}, fmt.Errorf(`%q is not a file of "shiftkv token export": %w`, path, err)
+	}
+	return snapshot, nil
+}
+
+// Save writes snapshot atomically and durably. It replaces only another snapshot.
+func Save(path string, snapshot client.TokenSnapshot) error {
+	if _, err := Load(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("refusing to replace the file: %w", err)
+	}
+	return writeSnapshot(path, snapshot)
+}
+
+func writeSnapshot(path string, snapshot client.TokenSnapshot) error {
+	content, err := json.Marshal(snapshot)
+	if err == nil {
+		err = renameio.WriteFile(path, append(content, '\n'), 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	return config.SyncParentDirectory(path)
+}
+
+// Refresher keeps the snapshot in Path current. One goroutine may use it.
+type Refresher struct {
+	Path  string
+	saved client.TokenSnapshot
+}
+
+// Refresh returns the current snapshot. It costs one small request while the cluster's catalog is unchanged.
+func (refresher *Refresher) Refresh(ctx context.Context, cluster *client.Client) (client.TokenSnapshot, error) {
+	saved := refresher.saved
+	current, err := cluster.GetTokenSnapshot(ctx, saved)
+	if err != nil || current.CatalogVersion == saved.CatalogVersion && current.ConfirmedAt.Sub(saved.ConfirmedAt) < maxConfirmationAge {
+		return current, err
+	}
+	if err = writeSnapshot(refresher.Path, current); err == nil {
+		refresher.saved = current
+	}
+	return current, err
+}

@@ -1,0 +1,78 @@
+package adminapi
+
+import (
+	"fmt"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+)
+
+// The actions that move clients and tokens to a successor cluster.
+var (
+	ChangeSuccession = Action[SuccessionChange, Succession]{"cluster.succession", "/v1/succession"}
+	ImportTokens     = Action[ImportTokensRequest, ImportedTokens]{"token.import", "/v1/tokens/import"}
+)
+
+// SuccessionChange has at most one of its first three fields. An empty one only completes earlier changes.
+type SuccessionChange struct {
+	// Freeze starts or ends the refusal of writes.
+	Freeze *bool `json:"freeze,omitempty"`
+	// Predecessors makes the cluster their successor. The first must be the source of its last restore.
+	Predecessors []string `json:"predecessors,omitempty"`
+	// Successor retires the cluster permanently. It must name the cluster among its predecessors.
+	Successor *publicapi.EndpointList `json:"successor,omitempty"`
+	// AcceptsDataLoss lets Successor retire a cluster that is not frozen.
+	AcceptsDataLoss bool `json:"accept_data_loss,omitempty"`
+}
+
+func (change SuccessionChange) String() string {
+	switch {
+	case change.Freeze != nil:
+		return fmt.Sprintf("freeze=%t", *change.Freeze)
+	case change.Successor != nil:
+		return fmt.Sprintf("successor=%.32s accept_data_loss=%t", change.Successor.ClusterID, change.AcceptsDataLoss)
+	default:
+		return fmt.Sprintf("predecessors=%.32s", change.Predecessors)
+	}
+}
+
+// Succession is the state after a SuccessionChange, which is complete when PendingShardCount is zero.
+type Succession struct {
+	ClusterID         string   `json:"cluster_id"`
+	Predecessors      []string `json:"predecessors,omitempty"`
+	IsFrozen          bool     `json:"is_frozen"`
+	SuccessorID       string   `json:"successor_id,omitempty"`
+	PendingShardCount int      `json:"pending_shard_count"`
+	// Endpoints is the cluster's list, if the change has Predecessors.
+	Endpoints *publicapi.EndpointList `json:"endpoints,omitempty"`
+}
+
+func (succession Succession) String() string {
+	return fmt.Sprintf("frozen=%t successor=%s pending_shards=%d", succession.IsFrozen, succession.SuccessorID, succession.PendingShardCount)
+}
+
+// ImportTokensRequest stores up to MaxTokensPerRequest tokens of the cluster whose backup was restored.
+type ImportTokensRequest struct {
+	ClusterID string `json:"cluster_id"`
+	// SuccessorID is that of the snapshot. Unless it names the importing cluster, the request needs AcceptsLaterRevocations,
+	// and each token must have only the role write.
+	SuccessorID             string                  `json:"successor_id"`
+	AcceptsLaterRevocations bool                    `json:"accept_later_revocations"`
+	Tokens                  []publicapi.TokenRecord `json:"tokens"`
+	IsDryRun                bool                    `json:"dry_run"`
+}
+
+func (request ImportTokensRequest) String() string {
+	return fmt.Sprintf("cluster=%.32s accept_later_revocations=%t dry_run=%t tokens=%d", request.ClusterID, request.AcceptsLaterRevocations, request.IsDryRun, len(request.Tokens))
+}
+
+// ImportedTokens counts the tokens of an ImportTokensRequest.
+type ImportedTokens struct {
+	// StoredCount includes the tokens that an earlier request has stored.
+	StoredCount int `json:"stored_count"`
+	// RevokedCount counts those that a revocation in the importing cluster covers.
+	RevokedCount int `json:"revoked_count"`
+}
+
+func (result ImportedTokens) String() string {
+	return fmt.Sprintf("stored=%d revoked=%d", result.StoredCount, result.RevokedCount)
+}

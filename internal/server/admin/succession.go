@@ -1,0 +1,154 @@
+package admin
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// maxSuccessorListSize keeps the list within the catalog's reserve.
+const maxSuccessorListSize = 1 << 20
+
+func (s *Service) getClusterID() string { return hex.EncodeToString(s.Genesis.ClusterID[:]) }
+
+// ChangeSuccession implements adminapi.ChangeSuccession. Like a revocation, it raises the shards' catalog floors, so
+// that no shard commits a write that a node has authorized before the change.
+func (s *Service) ChangeSuccession(ctx context.Context, actor wire.Token, change adminapi.SuccessionChange) (adminapi.Succession, error) {
+	var record wire.Succession
+	var nodes []wire.Node
+	version, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
+		nodes = catalog.Nodes
+		if record, err = planSuccession(catalog, s.getClusterID(), change); err == nil && !reflect.DeepEqual(record, catalog.Succession) {
+			update.Succession = new(record)
+		}
+		return update, err
+	})
+	if err != nil {
+		return adminapi.Succession{}, err
+	}
+	gossipEnded := time.After(gossipDuration)
+	result := adminapi.Succession{
+		ClusterID: s.getClusterID(), Predecessors: record.Predecessors, IsFrozen: record.IsFrozen, SuccessorID: record.SuccessorID,
+		PendingShardCount: s.raiseCatalogFloors(ctx, version),
+	}
+	if len(change.Predecessors) > 0 {
+		list, _ := publicapi.NewRosterList(result.ClusterID, version, nodes)
+		result.Endpoints = new(list.WithPredecessors(record.Predecessors))
+	}
+	<-gossipEnded
+	return result, nil
+}
+
+func planSuccession(catalog api.Catalog, ownID string, change adminapi.SuccessionChange) (record wire.Succession, err error) {
+	record = catalog.Succession
+	hasPredecessors := len(change.Predecessors) > 0
+	switch {
+	case change.Freeze != nil && change.Successor != nil, hasPredecessors && (change.Freeze != nil || change.Successor != nil):
+		err = publicapi.ErrMalformedRequest.WithDetail("expected only one of freeze, predecessors and successor")
+	case change.Successor != nil:
+		err = setSuccessor(&record, ownID, *change.Successor)
+		if err == nil && !catalog.Succession.IsFrozen && !change.AcceptsDataLoss {
+			err = adminapi.ErrRefused.WithDetail("the cluster is not frozen, so it may have writes that its successor lacks: freeze it and make a last backup, or add --accept-data-loss")
+		}
+	case record.IsRetired() && (hasPredecessors || change.Freeze != nil && !*change.Freeze):
+		err = newRetiredError(record)
+	case hasPredecessors:
+		record.Predecessors, err = addPredecessors(catalog, ownID, change.Predecessors)
+	case change.Freeze != nil && *change.Freeze && catalog.Restore.RefusesWrites():
+		err = adminapi.ErrRefused.WithDetail("a restore is not complete")
+	case change.Freeze != nil:
+		record.IsFrozen = *change.Freeze
+	}
+	return record, err
+}
+
+func newRetiredError(record wire.Succession) error {
+	return adminapi.ErrRefused.WithDetail("this cluster is retired permanently: send the request to its successor, %s", record.SuccessorID)
+}
+
+// addPredecessors returns the catalog's predecessors with requestedIDs, and with those of the last restore's source.
+func addPredecessors(catalog api.Catalog, ownID string, requestedIDs []string) ([]string, error) {
+	ids, err := publicapi.ParseClusterIDs(requestedIDs)
+	if err != nil {
+		return nil, publicapi.ErrMalformedRequest.WithDetail("%v", err)
+	}
+	predecessors := slices.Clone(catalog.Succession.Predecessors)
+	if !slices.Contains(predecessors, ids[0]) {
+		switch sourceIDs := strings.Fields(catalog.Restore.SourceIDs); {
+		case len(sourceIDs) == 0 || catalog.Restore.ImportedGeneration != catalog.Restore.Generation:
+			return nil, adminapi.ErrRefused.WithDetail("this cluster has no complete restore: restore a backup of cluster %s first", ids[0])
+		case sourceIDs[0] != ids[0]:
+			return nil, adminapi.ErrRefused.WithDetail("the last restore is from a backup of cluster %s, not of %s", sourceIDs[0], ids[0])
+		default:
+			ids = append(sourceIDs, ids...)
+		}
+	}
+	for _, id := range ids {
+		if !slices.Contains(predecessors, id) {
+			predecessors = append(predecessors, id)
+		}
+	}
+	if slices.Contains(predecessors, ownID) {
+		return nil, adminapi.ErrRefused.WithDetail("cluster %s cannot succeed itself or one of its successors, because clients never go back", ownID)
+	}
+	// A backup names the cluster and its predecessors.
+	if len(predecessors) >= publicapi.MaxPredecessorCount {
+		return nil, adminapi.ErrRefused.WithDetail("the cluster would have %d predecessors, expected under %d", len(predecessors), publicapi.MaxPredecessorCount)
+	}
+	return predecessors, nil
+}
+
+func setSuccessor(record *wire.Succession, ownID string, list publicapi.EndpointList) error {
+	id, err := publicapi.ParseClusterID(list.ClusterID)
+	if err == nil {
+		err = list.CheckURLs()
+	}
+	// A struct of strings and integers always encodes.
+	encoded, _ := json.Marshal(list)
+	switch {
+	case err != nil:
+		return publicapi.ErrMalformedRequest.WithDetail("invalid endpoint list: %v", err)
+	case len(encoded) > maxSuccessorListSize:
+		return publicapi.ErrMalformedRequest.WithDetail("the endpoint list has %d bytes, expected at most %d", len(encoded), maxSuccessorListSize)
+	case record.SuccessorID == id:
+	case record.IsRetired():
+		return newRetiredError(*record)
+	case id == ownID || slices.Contains(record.Predecessors, id) || !slices.Contains(list.Predecessors, ownID):
+		return adminapi.ErrRefused.WithDetail(`the list of cluster %s is not that of a successor of this cluster: run "shiftkv cluster succeed %s" `+
+			"in the new cluster, and then export its list", id, ownID)
+	default:
+		record.IsFrozen, record.SuccessorID, record.SuccessorList = true, id, encoded
+	}
+	return nil
+}
+
+// checkSuccessionAllows refuses an update that would outdate what the successor has taken over.
+func checkSuccessionAllows(record wire.Succession, update api.CatalogUpdate) error {
+	if record.IsRetired() && len(update.PutTokens)+len(update.DeleteTokens) > 0 {
+		return newRetiredError(record)
+	}
+	if update.Restore != nil {
+		return CheckRestoreAllowed(record)
+	}
+	return nil
+}
+
+// CheckRestoreAllowed refuses a frozen cluster, whose shards a restore would close and could not fill.
+func CheckRestoreAllowed(record wire.Succession) error {
+	switch {
+	case record.IsRetired():
+		return newRetiredError(record)
+	case record.IsFrozen:
+		return adminapi.ErrRefused.WithDetail(`the cluster is frozen: run "shiftkv cluster unfreeze" before a restore`)
+	}
+	return nil
+}

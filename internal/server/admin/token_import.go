@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// ImportTokens implements adminapi.ImportTokens. The tokens keep their creators, which the cluster cannot verify. So
+// the caller must be a first token, which could create any chain of tokens anyway.
+func (s *Service) ImportTokens(ctx context.Context, actor wire.Token, request adminapi.ImportTokensRequest) (result adminapi.ImportedTokens, _ error) {
+	if !isFirstToken(actor) || !isUnrestricted(actor) {
+		return result, publicapi.ErrForbidden.WithDetail(`importing tokens needs the token that "shiftkv cluster init" printed`)
+	}
+	if len(request.Tokens) > adminapi.MaxTokensPerRequest {
+		return result, publicapi.ErrMalformedRequest.WithDetail("expected at most %d tokens", adminapi.MaxTokensPerRequest)
+	}
+	isFinal, tokens := request.SuccessorID == s.getClusterID(), make([]wire.Token, len(request.Tokens))
+	if !isFinal && !request.AcceptsLaterRevocations {
+		return result, adminapi.ErrRefused.WithDetail("the snapshot is not from a cluster that was retired in favor of this one, so it may have tokens that were revoked later")
+	}
+	for index, record := range request.Tokens {
+		var err error
+		if tokens[index], err = parseTokenRecord(record, actor); err != nil {
+			return result, publicapi.ErrMalformedRequest.WithDetail("%v", err)
+		}
+		if !isFinal && record.Roles != wire.RoleWrite {
+			return result, adminapi.ErrRefused.WithDetail("token %s can do more than write, and may have been revoked after the snapshot", GetTokenID(tokens[index].Hash))
+		}
+	}
+	_, err := s.updateCatalog(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
+		if err := checkTokenSource(catalog, request.ClusterID); err != nil {
+			return update, err
+		}
+		if update, result = planTokenImport(catalog, tokens); request.IsDryRun {
+			return api.CatalogUpdate{}, nil
+		}
+		return update, nil
+	})
+	if errors.Is(err, api.ErrShardFull) {
+		err = adminapi.ErrRefused.WithDetail("the catalog is full: revoke expired or unused tokens")
+	}
+	return result, err
+}
+
+// parseTokenRecord makes the holder of actor an issuer, so that the offboarding of that holder covers a forged record.
+func parseTokenRecord(record publicapi.TokenRecord, actor wire.Token) (wire.Token, error) {
+	token, err := record.ToToken()
+	if err = errors.Join(err, checkPrefixes(record.Prefixes), checkHolder(token.Holder)); err != nil {
+		return token, err
+	}
+	if token.Roles == 0 || token.Roles&^wire.AllRoles != 0 {
+		return token, fmt.Errorf("token %s has the unknown roles %d", GetTokenID(token.Hash), token.Roles)
+	}
+	if !newHolderMatcher(actor.Holder)(token) {
+		token.Issuer = strings.Join(append([]string{actor.Holder}, getIssuers(token)...), issuerSeparator)
+	}
+	return token, nil
+}
+
+// checkTokenSource accepts only the direct predecessor, because it may have revoked the tokens of an earlier one.
+func checkTokenSource(catalog api.Catalog, clusterID string) error {
+	switch predecessors := catalog.Succession.Predecessors; {
+	case len(predecessors) == 0:
+		return adminapi.ErrRefused.WithDetail(`this cluster is no successor: run "shiftkv cluster succeed %.32s" first`, clusterID)
+	case predecessors[0] != clusterID:
+		return adminapi.ErrRefused.WithDetail("the tokens are from cluster %.32s, but this cluster directly succeeds %s", clusterID, predecessors[0])
+	case catalog.History.GetCompactionVersion() != 0:
+		return adminapi.ErrRefused.WithDetail("the catalog has dropped revocations, which the import could undo")
+	}
+	return nil
+}
+
+// planTokenImport skips each token that a revocation in this cluster has selected, or would have selected.
+func planTokenImport(catalog api.Catalog, tokens []wire.Token) (update api.CatalogUpdate, result adminapi.ImportedTokens) {
+	isStored, isRevoked := map[wire.Digest]bool{}, idSet{}
+	for token := range catalog.Tokens {
+		isStored[token.Hash] = true
+	}
+	for hash := range catalog.History.VisitRevokedTokens {
+		isRevoked[GetTokenID(hash)] = true
+	}
+	isHolderRevoked := func(name string) bool { return catalog.History.GetSubjectVersion(getHolderSubject(name)) != 0 }
+	for _, token := range tokens {
+		switch {
+		case isStored[token.Hash]:
+			result.StoredCount++
+		case isRevoked.containsAny(getRelatedIDs(token)) || slices.ContainsFunc(append(getIssuers(token), token.Holder), isHolderRevoked):
+			result.RevokedCount++
+		default:
+			result.StoredCount++
+			update.PutTokens, isStored[token.Hash] = append(update.PutTokens, token), true
+		}
+	}
+	// Any concurrent revocation could cover these tokens, so the commit needs this version of the catalog.
+	update.RequiresVersion = true
+	return update, result
+}
+
+// ExcludeRevoked returns the tokens that a revocation of ids and holders would leave. Each of those must select a token.
+func ExcludeRevoked(tokens []wire.Token, ids, holders []string) ([]wire.Token, error) {
+	request := adminapi.RevokeTokensRequest{IDs: ids, Holders: holders}
+	selection, err := selectTokens(api.Catalog{}, tokens, wire.Token{}, request, 0)
+	isRevoked := collectOwnIDs(selection.tokens)
+	return slices.DeleteFunc(slices.Clone(tokens), func(token wire.Token) bool { return isRevoked[GetTokenID(token.Hash)] }), err
+}
