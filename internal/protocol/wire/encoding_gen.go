@@ -11401,8 +11401,8 @@ func (z *ResetSource) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Restore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint32(o, uint32(z.MaxGeneration))
 	o = msgp.AppendInt64(o, int64(z.RaisedAt))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
@@ -11413,6 +11413,7 @@ func (z *Restore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.ReplacedGeneration))
 	o = msgp.AppendDuration(o, z.MaxWriteIDLead)
 	o = msgp.AppendInt64(o, int64(z.DerivedIDResolvedAt))
+	o = msgp.AppendString(o, z.SourceIDs)
 	return
 }
 
@@ -11533,6 +11534,14 @@ func (z *Restore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SourceIDs, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceIDs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11547,7 +11556,7 @@ func (z *Restore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Restore) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.RunID) + msgp.StringPrefixSize + len(z.Job) + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint32Size + msgp.DurationSize + msgp.Int64Size
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.RunID) + msgp.StringPrefixSize + len(z.Job) + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint32Size + msgp.DurationSize + msgp.Int64Size + msgp.StringPrefixSize + len(z.SourceIDs)
 	return
 }
 
@@ -14269,6 +14278,97 @@ func (z *Substitutes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Substitutes) Msgsize() (s int) {
 	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Succession) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Predecessors)))
+	for za0001 := range z.Predecessors {
+		o = msgp.AppendString(o, z.Predecessors[za0001])
+	}
+	o = msgp.AppendBool(o, z.IsFrozen)
+	o = msgp.AppendString(o, z.SuccessorID)
+	o = msgp.AppendBytes(o, z.SuccessorList)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Succession) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Predecessors")
+			return
+		}
+		if cap(z.Predecessors) >= int(zb0002) {
+			z.Predecessors = (z.Predecessors)[:zb0002]
+		} else {
+			z.Predecessors = make([]string, zb0002)
+		}
+		for za0001 := range z.Predecessors {
+			z.Predecessors[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Predecessors", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFrozen, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFrozen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SuccessorID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SuccessorID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SuccessorList, bts, err = msgp.ReadBytesBytes(bts, z.SuccessorList)
+		if err != nil {
+			err = msgp.WrapError(err, "SuccessorList")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Succession) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Predecessors {
+		s += msgp.StringPrefixSize + len(z.Predecessors[za0001])
+	}
+	s += msgp.BoolSize + msgp.StringPrefixSize + len(z.SuccessorID) + msgp.BytesPrefixSize + len(z.SuccessorList)
 	return
 }
 
