@@ -27,6 +27,8 @@ type FollowerSet struct {
 	Delays DelayHistogram
 	// These count the streams that nodes have admitted, refused, and ended as unavailable, and that followers have left for their silence.
 	OpenedCount, RefusedCount, UnavailableCount, SilentCount int
+	// RequestCounts has the watches that each node has received.
+	RequestCounts map[wire.NodeID]int
 	// Intercept, unless nil, wraps each new stream, so that a test can plant a fault.
 	Intercept func(api.Follower) api.Follower
 
@@ -73,7 +75,7 @@ type followerStream struct {
 
 // StartFollowers returns the cluster's only FollowerSet. It sees the writes that are acknowledged from now on.
 func (c *Cluster) StartFollowers() *FollowerSet {
-	c.followers = &FollowerSet{cluster: c, random: simenv.NewRandom(c.Config.Seed, followerRandomStream), timelines: map[history.KeyIndex]*keyTimeline{}}
+	c.followers = &FollowerSet{RequestCounts: map[wire.NodeID]int{}, cluster: c, random: simenv.NewRandom(c.Config.Seed, followerRandomStream), timelines: map[history.KeyIndex]*keyTimeline{}}
 	c.followers.sweepFollowers()
 	return c.followers
 }
@@ -129,8 +131,15 @@ func (f *Follower) IsConnected() bool { return f.stream != nil }
 // GetVersion returns the follower's version of the key at keyIndex, which is zero for an absent one.
 func (f *Follower) GetVersion(keyIndex int) wire.Version { return f.keys[keyIndex].version }
 
-// Reconnect is Connect with a random node.
-func (f *Follower) Reconnect() { f.Connect(wire.NodeID(f.set.random.IntN(len(f.set.cluster.nodes)))) }
+// Reconnect is Connect with a random node. An app's endpoint list has no node that is removed or not added yet.
+func (f *Follower) Reconnect() {
+	nodes := f.set.cluster.nodes
+	index := f.set.random.IntN(len(nodes))
+	for skippedCount := 0; nodes[index].isDisabled && skippedCount < len(nodes); skippedCount++ {
+		index = (index + 1) % len(nodes)
+	}
+	f.Connect(wire.NodeID(index))
+}
 
 // Connect replaces the follower's stream with one from node via.
 func (f *Follower) Connect(via wire.NodeID) {
@@ -197,6 +206,7 @@ func (s *followerStream) startWatch() {
 	if set.Intercept != nil {
 		request.Follower = set.Intercept(s)
 	}
+	set.RequestCounts[s.via]++
 	var err error
 	if s.stop, err = set.cluster.nodes[s.via].protocol.Watch(request); err != nil {
 		set.RefusedCount++

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"cmp"
 	"flag"
 	"math"
 	"runtime"
@@ -128,11 +129,12 @@ func (r *watchRun) countRequests() (counts []int, watches api.WatchStatus) {
 	return counts, watches
 }
 
-// runPhase logs the figures of watchPhaseDuration, and checks A1 and A3.
-func (r *watchRun) runPhase(name string) {
+// runPhase logs the figures of watchPhaseDuration, and checks A1 and A3. It returns the mean requests of a healthy node.
+func (r *watchRun) runPhase(name string) (meanCount float64) {
 	set, nodeSeconds := r.followers, float64(r.Config.NodeCount)*watchPhaseDuration.Seconds()
 	set.Delays, set.OpenedCount, set.RefusedCount, set.UnavailableCount, set.SilentCount = sim.DelayHistogram{}, 0, 0, 0, 0
 	r.clientCounts, r.messages = make([]int, r.Config.NodeCount), new(datagramTally)
+	clear(set.RequestCounts)
 	r.Network.Filter = r.messages.countMessage
 	startCounts, startWatches := r.countRequests()
 	reads, startedCount, minCurrentCount := new(appLoad), 0, len(r.all)
@@ -155,7 +157,7 @@ func (r *watchRun) runPhase(name string) {
 	counts, watches := r.countRequests()
 	maxCount, totalCount := 0, 0
 	for position, node := range r.healthy {
-		count := counts[position] - startCounts[position] + r.clientCounts[node] + (set.OpenedCount+set.RefusedCount)/len(r.healthy)
+		count := counts[position] - startCounts[position] + r.clientCounts[node] + set.RequestCounts[node]
 		maxCount, totalCount = max(maxCount, count), totalCount+count
 	}
 	var memory runtime.MemStats
@@ -170,6 +172,7 @@ func (r *watchRun) runPhase(name string) {
 	if reads.countMisses() > 0 || loadRatio > 4 {
 		r.t.Errorf("%s: A1 or A3 does not hold", name)
 	}
+	return float64(totalCount) / float64(len(r.healthy))
 }
 
 // The attacker's snapshot says nothing about the current groups and relays, so the blocked nodes are a random tenth.
@@ -217,6 +220,38 @@ func runFollowersUnderAttack(t *testing.T, nodeCount, followersPerNode int, ramp
 	requireMaxDelay("half reconnect")
 	r.RunFor(2 * time.Second)
 	r.require(r.followers.CountCurrent() == len(r.all), "only %d followers are current at the end", r.followers.CountCurrent())
+}
+
+// A tenth of the nodes get watches of keys that nobody else follows, and half of those nodes lose packets too.
+func TestFloodOfWatchesStaysAtItsNodes(t *testing.T) {
+	const followersPerNode, floodInterval, streamDuration = 20, 20 * time.Millisecond, 2 * time.Second
+	nodeCount := cmp.Or(*watchNodeCount, 40)
+	r := startWatchRun(t, nodeCount)
+	r.addFollowers(followersPerNode*nodeCount, 2*time.Second)
+	r.startWrites()
+	r.RunFor(4 * time.Second)
+	flooded := r.healthy[:nodeCount/10]
+	r.healthy = r.healthy[nodeCount/10:]
+	normalCount := r.runPhase("normal")
+	for position, node := range flooded {
+		r.GetMachine(node).LossRate = float64(position%2) * (0.4 + r.Random.Float64()/2)
+		var openStream func()
+		openStream = func() {
+			keys := make([]history.KeyIndex, 32)
+			for index := range keys {
+				keys[index] = history.KeyIndex(firstScaleKey + r.Random.IntN(keysPerShard*r.Config.ShardCount/len(keys))*len(keys) + index)
+			}
+			stream := r.followers.AddFollower(keys...)
+			stream.IsPinned, stream.Client = true, math.MaxUint64
+			stream.Connect(node)
+			r.Schedule(streamDuration, stream.Disconnect)
+			r.Schedule(floodInterval, openStream)
+		}
+		openStream()
+	}
+	if ratio := r.runPhase("flood") / normalCount; ratio > 1.5 {
+		t.Errorf("A8: the other nodes got %.2f times their earlier requests", ratio)
+	}
 }
 
 // TestFollowersUnderAttack prints the simulated figures of docs/architecture.md.

@@ -19,6 +19,8 @@ const (
 	changeReadFactor                     = 4
 	// congestionDivisor reduces the cold reads, and so the new followers, while requests to peers wait in queues.
 	congestionDivisor = 4
+	// maxImpairedCount bounds the reads in progress on a node that loses its requests, each of which causes many hedges.
+	maxImpairedCount = 4
 	// After maxColdReadWait, a client would ask another node too.
 	maxColdReadWait = 500 * time.Millisecond
 	// minRelayHedgeDelay lets a relay wait for its batch and a barrier, and hedge once itself.
@@ -43,6 +45,7 @@ type keyReader struct {
 	// waitingFetches has those that would exceed maxFetchBytes, oldest first.
 	waitingFetches []func()
 	fetchBytes     int
+	lookupCount    int
 }
 
 func newKeyReader(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, readServer *readserver.Server,
@@ -56,14 +59,22 @@ func newKeyReader(endpoint *rpc.Endpoint, shards *directory.Directory, objects *
 		return max(minColdReadRate, clusterColdReadRate/float64(max(1, len(shards.Catalog.Roster.Order))))
 	}
 	startRead := func(key *followedKey) { r.startRead(key) }
-	r.changeReads = readQueue{need: needsChangeRead, clock: endpoint.Clock, startRead: startRead, getRate: func() float64 { return changeReadFactor * getBaseRate() }}
-	r.coldReads = readQueue{need: needsColdRead, clock: endpoint.Clock, startRead: startRead, getRate: func() float64 {
+	r.changeReads = readQueue{
+		need: needsChangeRead, clock: endpoint.Clock, startRead: startRead, isSaturated: r.isSaturated,
+		getRate: func() float64 { return changeReadFactor * getBaseRate() },
+	}
+	r.coldReads = r.changeReads
+	r.coldReads.need, r.coldReads.getRate = needsColdRead, func() float64 {
 		if endpoint.GetBackoff() > 0 || endpoint.IsImpaired() {
 			return getBaseRate() / congestionDivisor
 		}
 		return getBaseRate()
-	}}
+	}
 	return r
+}
+
+func (r *keyReader) isSaturated() bool {
+	return r.lookupCount >= maxImpairedCount && r.endpoint.IsImpaired()
 }
 
 func (r *keyReader) getQueue(need readNeed) *readQueue {
@@ -81,13 +92,14 @@ func (r *keyReader) enqueueKey(key *followedKey, charged *client) {
 // readKey passes done the key's own state if its version is still current, a new one, or nil after a failure.
 func (r *keyReader) readKey(key *followedKey, need readNeed, done func(*api.KeyState)) {
 	r.status.Reads++
+	r.lookupCount++
 	operation := pstore.Operation{Shard: key.shard.id, Class: wire.ClassRead, Deadline: r.endpoint.Clock.Now() + api.ReadTimeout}
 	lookup, known := wire.ReadRequest{Key: key.name, Weight: 1}, key.state
 	if known != nil {
 		lookup.KnownVersion = known.Version
 	}
 	handleReply := func(reply *wire.ReadReply) {
-		switch {
+		switch r.lookupCount--; {
 		case reply == nil:
 			done(nil)
 		case known != nil && reply.Version == known.Version:

@@ -11,15 +11,18 @@ const (
 	minBurstCount = 64
 	// turnSize lets a typical follower's keys share one turn, so that later followers do not overtake it.
 	turnSize = 8
+	// saturationDelay is the wait for a running read to end.
+	saturationDelay = 10 * time.Millisecond
 )
 
 // readQueue is a token bucket of reads that holds one second of its rate. Clients with waiting keys take turns.
 // A key may wait for several clients, and the first turn starts its read.
 type readQueue struct {
-	need      readNeed
-	clock     env.Clock
-	getRate   func() float64
-	startRead func(*followedKey)
+	need        readNeed
+	clock       env.Clock
+	getRate     func() float64
+	startRead   func(*followedKey)
+	isSaturated func() bool
 
 	// clients has those with a backlog, next turn first. count is the sum of those backlogs.
 	clients []*client
@@ -54,7 +57,7 @@ func (q *readQueue) canAdmit(asking *client, addedCount int, maxWait time.Durati
 	}
 	turnCount := (ownCount + turnSize - 1) / turnSize
 	aheadCount := min(q.count+addedCount, ownCount+len(q.clients)*turnCount*turnSize)
-	return addedCount == 0 || float64(aheadCount) <= freeCount+rate*maxWait.Seconds()
+	return addedCount == 0 || !q.isSaturated() && float64(aheadCount) <= freeCount+rate*maxWait.Seconds()
 }
 
 func (q *readQueue) chargeReads(count float64) { q.spent += count }
@@ -67,6 +70,10 @@ func (q *readQueue) refillBucket() (rate, freeCount float64) {
 
 func (q *readQueue) startReads() {
 	for len(q.clients) > 0 {
+		if q.isSaturated() {
+			q.clock.RunAfter(saturationDelay, q.startReads)
+			return
+		}
 		if rate, freeCount := q.refillBucket(); freeCount < 1 {
 			q.clock.RunAfter(time.Duration((1-freeCount)/rate*float64(time.Second))+time.Millisecond, q.startReads)
 			return

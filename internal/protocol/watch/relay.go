@@ -72,7 +72,7 @@ func startRelay(endpoint *rpc.Endpoint, selector *relaySelector, groups *groupcl
 }
 
 func (r *relay) handlePoll(caller rpc.Caller, request *wire.PollRequest) {
-	if len(request.Shards) == 0 || len(request.Shards) > maxBundleSize || r.endpoint.IsImpaired() && caller.Node != r.endpoint.Self {
+	if len(request.Shards) == 0 || len(request.Shards) > maxBundleSize {
 		return
 	}
 	if shard := request.Shards[0].Shard; r.selector.directory.HasShard(shard) && shard != wire.SystemShard {
