@@ -121,9 +121,23 @@ A6 holds at full scale down to a mean group life of 40 s (calculated). In 10 sim
 
 So the rule keeps A6, but the older rule for missing members does not.
 
+## Jitter
+
+On slow machines in one data center, many round trips exceed 10 ms, and three of them agree often enough. Among 4,096 peers, few further samples come to correct such a distance.
+So each coordinator had its own near members, members stopped pacing their barriers, and leaders sampled outages. [That cost up to 12 datagrams a read](packet-budget.md#the-budget).
+
+| Option | Verdict |
+|---|---|
+| A round trip below a multiple of the jitter proves a distance of zero | Not built. A congestion would erase true distances, which then look like queues for 30 s. |
+| Jitter is the excess over a peer's least round trip | Built first, with the same gain. A constant queue then merged the sites, which `TestCongestionIsNotTakenForDistance` forbids. |
+| **Jitter is the median rise between two round trips to one peer, and sites differ by four times that** | Chosen. It changes only comparisons, so it ends with the jitter. A minority of flooded peers does not raise it. |
+
+A group also counts as spanning sites only if its majority is farther than its nearest other member. If all peers are equally far, one member serves a slot, and it paces its barriers.
+The price is that sites 30 ms apart count as one once the jitter reaches 7.5 ms.
+
 ## What remains
 
-- The transport requests a lost fragment again after 10, 30 and 70 ms, and repeats a hello after 50 ms, at any distance. That costs duplicates, and was not measured.
+- The transport requests a lost fragment again after 10, 30 and 70 ms, at any distance. That costs duplicates, and was not measured.
 - With 10% blocked, one of the 100,000 attempts timed out at its coordinator in a few runs. The cause is not established.
 - Blocked members can move the nearest majority to a farther site until the group rotates. With a tenth of 96 nodes blocked at one site, that happened in two of four shards.
 - Readers that are all at one site load that site's members three times as much. That was not measured.

@@ -355,3 +355,10 @@ Each of 100 scripts, or its adapted copy, ran once at 9634a06 on a busy machine.
 | `TestUnconfirmedReadLimitIsBriefAndRare`, `TestReadLimitsAllowMoreLatencyOnlyInAnOverloadedCluster` | Removed | The provisional limit and the second target latency are gone. |
 | `TestReadLimitOutlastsTheCongestion` | It no longer expects old reads to be ignored. | That age would be above the read timeout. |
 | `TestSlowAnswersAndRefusalsOnAllNodesSignalAClusterOverload` | Batches take up to 350 ms instead of 100. | The target latency rose by that factor. The old cluster answers its reads, and is no longer refused. |
+
+## Changed for the packet budget, unreviewed
+
+| Test | Change | Reason |
+|---|---|---|
+| `FuzzHandleDatagram` | A reply may exceed its datagram by one handshake block, if an offer is due. | A returned datagram carries an offer. `TestSpoofedDatagramsGetOneOfferInAnInterval` checks their rate. |
+| `TestUnreachablePeerHasBoundedQueueAndLeavesNoTimer` | It allows 2 hellos instead of 5. | A hello is repeated once. |

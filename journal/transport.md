@@ -36,7 +36,7 @@ primitives, with no formal analysis, and forward secrecy in steps of 10 minutes 
 
 A reset packet loses the messages in flight, unless the sender keeps a retransmission buffer. Returning the whole
 datagram needs no buffer on either side, and its tag authenticates the reset. Attaching an offer to it would save one
-of the two round trips, but would make a 32-byte spoofed packet cause a 160-byte reply, so it was left out.
+of the two round trips, but would make a 32-byte spoofed packet cause a 160-byte reply, so it was left out at first. [It now has a rate limit](packet-budget.md#sessions).
 
 ## System calls
 
