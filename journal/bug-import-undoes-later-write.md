@@ -42,7 +42,7 @@ An independent test of the fix found these gaps:
 - A run costs each of its shards three commits from the library, four from the command line and two from a plain request. `GET /v1/shards/version` is now a commit.
 - A shard holds up to 4 MiB of deleted keys, until about 19 minutes after its last run was opened and that run has ended, or for 72 hours after an abandoned one.
 - Each part needs all shards to answer. A failed import takes up to 5 s longer.
-- An import [fails](../docs/backup.md#import-and-export) where it cannot be safe.
+- An import [fails](../docs/import.md) where it cannot be safe.
 
 ## What remains
 

@@ -115,7 +115,7 @@ func (job *restorer) compareShard(ctx context.Context, shard int, requestTimeout
 		return result, err
 	}
 	result.absentKey = saved.entry.Key
-	err = cluster.ScanShard(ctx, client.ScanRequest{Shard: shard, IncludeValues: true, IsForRestore: true}, func(entries []client.Entry) (err error) {
+	err = cluster.ScanShard(ctx, job.newScan(shard, true), func(entries []client.Entry) (err error) {
 		result.hasKeys = true
 		for _, entry := range entries {
 			err = saved.seekKey(entry.Key)

@@ -14,6 +14,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
+const accessCheckTimeout = 2 * time.Second
+
 // Create writes a backup of every key to path, atomically and durably. reportProgress receives key counts.
 // Without mayReplaceAny, it keeps an earlier backup that the new one is no substitute for.
 func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAny bool, reportProgress func(keyCount int)) (Summary, error) {
@@ -61,7 +63,7 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAn
 	case !slices.EqualFunc(finalStates, states, isSameRestore):
 		return Summary{}, errors.New("a restore started during the backup")
 	}
-	if output.summary.NewestWriteAt, err = getNewestWriteTime(ctx, cluster); err != nil {
+	if output.summary.NewestWriteAt, err = GetNewestWriteTime(ctx, cluster); err != nil {
 		return Summary{}, err
 	}
 	output.summary.FinishedAt = time.Now().UTC()
@@ -108,6 +110,20 @@ func saveUnversionedBackup(file *os.File, path string, summary Summary, mayRepla
 		return fmt.Errorf("%w. Saving the new backup as %q failed: %w", refusal, outputPath, err)
 	}
 	return fmt.Errorf("%w. The new backup is complete, and is saved as %q", refusal, outputPath)
+}
+
+// CheckAccess returns an error unless the cluster's token can create a backup.
+func CheckAccess(ctx context.Context, cluster bulk.Cluster) error {
+	if err := checkTokenPrefix(cluster); err != nil {
+		return err
+	}
+	// Any other error is from shard 1, whose failure must not stop the backup of the others.
+	ctx, cancel := context.WithTimeout(ctx, accessCheckTimeout)
+	defer cancel()
+	if _, err := cluster.Client.GetRestoreState(ctx, 1); errors.Is(err, client.ErrForbidden) {
+		return explainForbidden(err)
+	}
+	return nil
 }
 
 func checkTokenPrefix(cluster bulk.Cluster) error {

@@ -19,7 +19,7 @@ const (
 // newPendingFile first deletes the temporary files of killed backups in the directory of path. The caller must call
 // cleanUp, also after a success.
 func newPendingFile(path string) (_ *renameio.PendingFile, cleanUp func(), _ error) {
-	removeAbandonedDirectories(filepath.Dir(path))
+	RemoveAbandonedDirectories(filepath.Dir(path))
 	directory, err := os.MkdirTemp(filepath.Dir(path), pendingDirectoryPrefix)
 	if err != nil {
 		return nil, nil, err
@@ -51,8 +51,8 @@ func newPendingFile(path string) (_ *renameio.PendingFile, cleanUp func(), _ err
 	}, nil
 }
 
-// removeAbandonedDirectories ignores errors, because another user's directory must not prevent a backup.
-func removeAbandonedDirectories(parent string) {
+// RemoveAbandonedDirectories deletes the temporary files of killed backups. It ignores errors, because another user's directory must not prevent a backup.
+func RemoveAbandonedDirectories(parent string) {
 	entries, _ := os.ReadDir(parent)
 	for _, entry := range entries {
 		if !entry.IsDir() || !strings.HasPrefix(entry.Name(), pendingDirectoryPrefix) {

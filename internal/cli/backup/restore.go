@@ -30,6 +30,8 @@ type RestoreOptions struct {
 	DeleteExtraKeys bool
 	// MayDropLostPages accepts that the keys of a lost page become absent if the backup lacks them. DeleteExtraKeys implies it.
 	MayDropLostPages bool
+	// Prefix is set only for RestorePrefix.
+	Prefix string
 }
 
 // RestoreTotals describes a restore.
@@ -236,10 +238,21 @@ func (job *restorer) checkFreedSpace(ctx context.Context) (err error) {
 			return nil
 		})
 	}
-	if err == nil && freedSize.Load() < job.summary.ByteCount {
-		return publicapi.ErrDiskFull.WithDetail("the restore would store %d bytes and delete %d; add space or delete keys first", job.summary.ByteCount, freedSize.Load())
+	var storedSize int64
+	if err == nil {
+		err = job.sorter.VisitEntries(func(_ int, entry client.Entry) error {
+			storedSize += int64(len(entry.Key) + len(entry.Value))
+			return ctx.Err()
+		})
+	}
+	if err == nil && freedSize.Load() < storedSize {
+		return publicapi.ErrDiskFull.WithDetail("the restore would store %d bytes and delete %d; add space or delete keys first", storedSize, freedSize.Load())
 	}
 	return err
+}
+
+func (job *restorer) newScan(shard int, includeValues bool) client.ScanRequest {
+	return client.ScanRequest{Shard: shard, Prefix: job.options.Prefix, IncludeValues: includeValues, IsForRestore: job.options.Prefix == ""}
 }
 
 // visitExtraEntries passes the entries whose keys the backup lacks to visit, concurrently.
@@ -249,7 +262,7 @@ func (job *restorer) visitExtraEntries(ctx context.Context, includeValues bool, 
 		if err != nil {
 			return err
 		}
-		return job.cluster.ScanShard(ctx, client.ScanRequest{Shard: shard, IncludeValues: includeValues, IsForRestore: true}, func(entries []client.Entry) error {
+		return job.cluster.ScanShard(ctx, job.newScan(shard, includeValues), func(entries []client.Entry) error {
 			var extra []client.Entry
 			for _, entry := range entries {
 				if err := saved.seekKey(entry.Key); err != nil {

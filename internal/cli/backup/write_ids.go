@@ -11,7 +11,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-func getNewestWriteTime(ctx context.Context, cluster bulk.Cluster) (time.Time, error) {
+// GetNewestWriteTime returns a time that the ID of no saved write exceeds.
+func GetNewestWriteTime(ctx context.Context, cluster bulk.Cluster) (time.Time, error) {
 	times := make([]time.Time, cluster.Sharding.ShardCount+1)
 	err := cluster.RunShardRequests(ctx, func(ctx context.Context, shard int) (err error) {
 		times[shard], err = cluster.Client.GetNewestWriteTime(ctx, shard)

@@ -11,6 +11,9 @@ import (
 	"github.com/jorvik-press/shiftkv/client"
 )
 
+// MaxConcurrentWrites bounds the requests for single keys that one command has in progress.
+const MaxConcurrentWrites = 128
+
 // Cluster is a client, and the shards that an operation covers.
 type Cluster struct {
 	Client   *client.Client

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
@@ -197,6 +198,11 @@ func (run *Run) correctTotals(totals *ImportTotals, status client.ImportRunStatu
 
 // RemoveCheckpoint makes the next command without an ID a new import.
 func (run *Run) RemoveCheckpoint() error { return run.Checkpoint.finish(nil) }
+
+// GetStartVersion returns a version that is less than that of every write in shard since the import's start.
+func (run *Run) GetStartVersion(shard int) (uint64, error) {
+	return strconv.ParseUint(run.initialStatus.StartVersions[shard], 10, 64)
+}
 
 // GetOpenID returns the ID of an import that stays open after a failure, or an empty string.
 func (run *Run) GetOpenID() string {

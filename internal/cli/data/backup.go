@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/archive"
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
@@ -21,10 +22,11 @@ import (
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "backup", Short: "Create, salvage, verify or restore a backup of all keys", Args: cobra.NoArgs,
+		Use: "backup", Short: "Create, follow, verify or restore a backup, and undo a token's writes", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newBackupCreateCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(), newBackupAbortRestoreCommand())
+	command.AddCommand(newBackupCreateCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(), newBackupAbortRestoreCommand(),
+		newBackupFollowCommand(), newBackupStatusCommand(), newBackupHistoryCommand(), newBackupUndoCommand())
 	return command
 }
 
@@ -70,15 +72,18 @@ func describeBackup(summary backup.Summary) string {
 
 func newBackupVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:          "verify FILE",
-		Short:        "Check that a backup is complete and intact",
-		Long:         "Check that a backup is complete and intact. This needs no cluster, and ignores the connection flags.",
+		Use:          "verify FILE|DIR",
+		Short:        "Check that a backup or an archive is complete and intact",
+		Long:         "Check that a backup, or the archive of \"backup follow\", is complete and intact.\nThis needs no cluster, and ignores the connection flags.",
 		Args:         cobra.ExactArgs(1),
 		SilenceUsage: true,
 	}
 	connection.AddFlags(command, defaultTimeout)
 	isJSON := command.Flags().Bool("json", false, "print the result as JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if isDirectory(arguments[0]) {
+			return verifyArchive(command, arguments[0], *isJSON)
+		}
 		summary, err := readBackup(command.Context(), command, arguments[0], func(client.Entry) error { return nil })
 		if err != nil {
 			return err
@@ -124,13 +129,18 @@ func readBackup(ctx context.Context, command *cobra.Command, path string, visit 
 
 func newBackupRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore FILE",
+		Use:   "restore FILE|DIR",
 		Short: "Store the keys of a backup in a cluster of any size",
 		Long: `Store the keys of a backup in a cluster of any size. The token needs the roles admin and write.
 
 The whole file is verified before anything changes. A cluster with other data than the backup's needs
 --overwrite, or --delete-extra-keys. Clients get "unavailable" until the restore is complete: after a failure,
 run the command again. If every copy of an index page is lost, --overwrite also needs --accept-data-loss.
+
+DIR is the archive of "backup follow". Its newest state is restored, or with --time that of a point in time.
+
+With --prefix, only the keys with that prefix are restored, and the cluster keeps serving all keys. A key that is
+written or deleted meanwhile keeps that change. This needs only the role write.
 
 With --shard and --accept-data-loss, it restores only a shard that has lost its majority permanently. Remove
 the lost nodes first, with "shiftkv node remove --lost-shard". The newest state of the remaining nodes is kept,
@@ -145,8 +155,17 @@ Any node can have that state, so every node must answer, be removed, or be liste
 	shard := command.Flags().Uint16("shard", 0, "restore only this lost data `SHARD`; needs the administration API")
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that writes since the backup may be lost, with --shard, in lost index pages, or in a salvaged backup")
 	waivedLists := command.Flags().StringArray("without-nodes", nil, "with --shard, do not wait for the nodes `IDS`, such as 0,5-7, and lose the writes that only they have")
+	timeText := command.Flags().String("time", "", "restore an archive's state at this `TIME`, such as "+archive.TimeExamples)
+	command.Flags().StringVar(&options.Prefix, "prefix", "", "restore only the keys that start with `PREFIX`, while the cluster serves")
 	command.MarkFlagsMutuallyExclusive("shard", "delete-extra-keys")
+	command.MarkFlagsMutuallyExclusive("shard", "prefix")
+	command.MarkFlagsMutuallyExclusive("shard", "time")
+	command.MarkFlagsMutuallyExclusive("checkpoint", "prefix")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		input, err := newBackupInput(command, arguments[0], *timeText, options.Prefix, flags.temporaryDirectory)
+		if err != nil {
+			return err
+		}
 		hasShard := command.Flags().Changed("shard")
 		if hasShard && !*acceptsDataLoss {
 			return errors.New("--shard needs --accept-data-loss: the shard's writes since the backup may be lost")
@@ -161,34 +180,43 @@ Any node can have that state, so every node must answer, be removed, or be liste
 		options.MayDropLostPages = *acceptsDataLoss
 		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
 			if hasShard {
-				return restoreShard(ctx, command, flags, cluster, arguments[0], wire.ShardID(*shard), options.MayOverwrite, waivedNodes)
+				return restoreShard(ctx, command, flags, cluster, input, wire.ShardID(*shard), options.MayOverwrite, waivedNodes)
 			}
-			totals, err := restoreBackup(ctx, command, flags, cluster, arguments[0], options)
+			if options.Prefix != "" {
+				return restorePrefix(ctx, command, flags, cluster, input, options)
+			}
+			totals, err := restoreBackup(ctx, command, flags, cluster, input, options)
 			if err != nil {
 				return err
 			}
 			if totals.WasImported {
 				return printFinalResult(command, flags.isJSON, totals, "Completed the restore in generation %d, which had stored every key. Later writes are kept.\n", totals.Generation)
 			}
-			details := describeImportTotals(totals.ImportTotals) + describeLostRanges(totals.LostRanges)
-			if options.DeleteExtraKeys {
-				details += fmt.Sprintf("Deleted %d of %d keys that the backup lacks.\n", totals.DeletedCount, totals.ExtraKeyCount)
-			} else if totals.ExtraKeyCount > 0 {
-				details += fmt.Sprintf("Kept %d keys that the backup lacks. --delete-extra-keys deletes them.\n", totals.ExtraKeyCount)
-			}
+			details := describeImportTotals(totals.ImportTotals) + describeLostRanges(totals.LostRanges) + describeExtraKeys(totals, options)
 			return printFinalResult(command, flags.isJSON, totals, "Restored %d keys in generation %d.\n%s", totals.StoredCount, totals.Generation, details)
 		})
 	}
 	return command
 }
 
-func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, path string, options backup.RestoreOptions) (totals backup.RestoreTotals, err error) {
+func describeExtraKeys(totals backup.RestoreTotals, options backup.RestoreOptions) string {
+	switch {
+	case options.DeleteExtraKeys:
+		return fmt.Sprintf("Deleted %d of %d keys that the backup lacks.\n", totals.DeletedCount, totals.ExtraKeyCount)
+	case totals.ExtraKeyCount > 0:
+		return fmt.Sprintf("Kept %d keys that the backup lacks. --delete-extra-keys deletes them.\n", totals.ExtraKeyCount)
+	default:
+		return ""
+	}
+}
+
+func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, input backupInput, options backup.RestoreOptions) (totals backup.RestoreTotals, err error) {
 	sorter, err := flags.newSorter(cluster)
 	if err != nil {
 		return totals, err
 	}
 	defer sorter.Close()
-	summary, err := readBackup(ctx, command, path, func(entry client.Entry) error { return sorter.Add(cluster.Sharding.GetShard(entry.Key), entry) })
+	summary, err := input.readInto(ctx, command, cluster, sorter)
 	if err == nil {
 		err = checkDataLossFlag(command, summary, options)
 	}
@@ -202,6 +230,7 @@ func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFla
 	err = flags.runImport(command, cluster, sorter, "restore", func(importOptions bulk.ImportOptions) (_ bulk.ImportTotals, err error) {
 		options.ImportOptions = importOptions
 		totals, err = backup.Restore(ctx, cluster, summary, sorter, options)
+		totals.RepeatedCount = 0 // It counts the older versions in an archive.
 		if err != nil && !errors.Is(err, backup.ErrNothingRestored) {
 			fmt.Fprintln(command.ErrOrStderr(), `The cluster may refuse clients until a restore succeeds: see "shiftkv status".`)
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
@@ -16,21 +15,17 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// restoreShard resets a lost shard, imports the keys that no member has kept from the backup at path, and then opens it to clients.
+// restoreShard resets a lost shard, imports the keys that no member has kept from input, and then opens it to clients.
 func restoreShard(
-	ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, path string, shard wire.ShardID, mayOverwrite bool, waivedNodes []wire.NodeID,
+	ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, input backupInput, shard wire.ShardID, mayOverwrite bool, waivedNodes []wire.NodeID,
 ) error {
 	sorter, err := flags.newSorter(cluster)
 	if err != nil {
 		return err
 	}
 	defer sorter.Close()
-	summary, err := readBackup(ctx, command, path, func(entry client.Entry) error {
-		if cluster.Sharding.GetShard(entry.Key) != int(shard) {
-			return nil
-		}
-		return sorter.Add(int(shard), entry)
-	})
+	cluster.Part = bulk.Part{Number: int(shard), Count: cluster.Sharding.ShardCount}
+	summary, err := input.readInto(ctx, command, cluster, sorter)
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
@@ -54,7 +49,6 @@ func restoreShard(
 	if err != nil {
 		return fmt.Errorf("start the restore of shard %d: %w", shard, err)
 	}
-	cluster.Part = bulk.Part{Number: int(shard), Count: cluster.Sharding.ShardCount}
 	totals := backup.RestoreTotals{Generation: uint64(restore.Generation)}
 	// A checkpoint of an earlier reset lists keys that the new state lacks, so the action names the generation.
 	err = flags.runImport(command, cluster, sorter, fmt.Sprintf("restore in generation %d", restore.Generation), func(options bulk.ImportOptions) (_ bulk.ImportTotals, err error) {

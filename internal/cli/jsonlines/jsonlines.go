@@ -42,10 +42,13 @@ func Write(output *bytes.Buffer, entry entrycodec.Entry) error {
 
 // ChangeMetadata is what a line of "shiftkv changes" has beyond one of an export.
 type ChangeMetadata struct {
-	Version   uint64    `json:"version,string"`
+	Version   uint64    `json:"version,string,omitzero"`
 	TokenID   string    `json:"token_id,omitzero"`
 	Time      time.Time `json:"time,omitzero"`
 	IsDeleted bool      `json:"deleted"`
+	// Only "backup history" sets these. A base has no version, and an overwritten change no value.
+	IsBase        bool `json:"base,omitzero"`
+	IsOverwritten bool `json:"overwritten,omitzero"`
 }
 
 // WriteChange is Write with metadata. The line of a deletion has no value, so an import rejects it.
@@ -54,7 +57,7 @@ func WriteChange(output *bytes.Buffer, entry entrycodec.Entry, metadata ChangeMe
 		document
 		ChangeMetadata
 	}{ChangeMetadata: metadata}
-	if line.Key, line.KeyBase64 = encodeField([]byte(entry.Key)); !metadata.IsDeleted {
+	if line.Key, line.KeyBase64 = encodeField([]byte(entry.Key)); !metadata.IsDeleted && !metadata.IsOverwritten {
 		line.Value, line.ValueBase64 = encodeField(entry.Value)
 	}
 	if err := json.MarshalWrite(output, &line); err != nil {

@@ -39,6 +39,23 @@ func (sorter *Sorter) NewReader(shard, readerCount int) (*Reader, error) {
 	return reader, nil
 }
 
+// VisitEntries may be called after Finish. It reads all shards, in ascending order.
+func (sorter *Sorter) VisitEntries(visit func(shard int, entry entrycodec.Entry) error) error {
+	for shard := 1; shard <= sorter.config.ShardCount; shard++ {
+		reader, err := sorter.NewReader(shard, 1)
+		for addedCount := 1; err == nil && addedCount > 0; {
+			var entry entrycodec.Entry
+			if entry, addedCount, err = reader.ReadEntry(); addedCount > 0 {
+				err = visit(shard, entry)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // pushCursor reads the next key, and drops a cursor that has none.
 func (reader *Reader) pushCursor(next *cursor) error {
 	key, err := entrycodec.ReadField(next.input, entrycodec.MaxKeySize)

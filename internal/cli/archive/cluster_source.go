@@ -1,0 +1,46 @@
+package archive
+
+import (
+	"context"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/backup"
+	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/cli/tokenfile"
+)
+
+// ClusterSource is the Source of a running cluster.
+type ClusterSource struct{ Cluster bulk.Cluster }
+
+// OpenFeed implements Source.
+func (source ClusterSource) OpenFeed(cursor string) (Feed, error) {
+	return source.Cluster.Client.OpenFeed(client.FeedOptions{Cursor: cursor, SkipCurrentKeys: true, IncludeOverwritten: true, Timeout: source.Cluster.RequestTimeout})
+}
+
+// CreateBackup implements Source.
+func (source ClusterSource) CreateBackup(ctx context.Context, path string) (backup.Summary, error) {
+	return backup.Create(ctx, source.Cluster, path, false, func(int) {})
+}
+
+// GetNewestWriteTime implements Source.
+func (source ClusterSource) GetNewestWriteTime(ctx context.Context) (time.Time, error) {
+	return backup.GetNewestWriteTime(ctx, source.Cluster)
+}
+
+// ListTokens implements Source.
+func (source ClusterSource) ListTokens(ctx context.Context) (snapshot client.TokenSnapshot, err error) {
+	err = source.Cluster.RunRequest(ctx, func(ctx context.Context) (err error) {
+		snapshot, err = source.Cluster.Client.GetTokenSnapshot(ctx, client.TokenSnapshot{})
+		return err
+	})
+	return snapshot, err
+}
+
+// NewTokenRefresher implements Source.
+func (source ClusterSource) NewTokenRefresher(path string) func(context.Context) (client.TokenSnapshot, error) {
+	refresher := &tokenfile.Refresher{Path: path}
+	return func(ctx context.Context) (client.TokenSnapshot, error) {
+		return refresher.Refresh(ctx, source.Cluster.Client)
+	}
+}

@@ -1,0 +1,195 @@
+// Package archive keeps a continuous backup in a directory, and answers questions about the past from it.
+// docs/backup.md describes the files.
+//
+// A base is an ordinary backup file, and the segments hold the change feed from before that base's start. The manifest is the
+// only file that is replaced, and its replacement is the only commit point: bytes that it does not cover count as unwritten.
+// Indexes are derived from the other files, and may be absent.
+package archive
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+)
+
+const (
+	formatVersion = 1
+	// manifestName sorts before the other names, so a program that copies files in order gets all that the manifest lists.
+	manifestName  = "archive.json"
+	indexSuffix   = ".index"
+	partialSuffix = ".partial"
+)
+
+func getSegmentName(number int) string { return fmt.Sprintf("changes-%010d", number) }
+func getBaseName(segment int) string   { return fmt.Sprintf("base-%010d.backup", segment) }
+
+// manifest lists the content of an archive. All of its times are the cluster's.
+type manifest struct {
+	// ID is random, and binds segments and indexes to this archive.
+	ID         string `json:"id"`
+	ClusterID  string `json:"cluster_id"`
+	ShardCount int    `json:"shard_count"`
+	// Periods is in chronological order, with a gap between any two.
+	Periods []period `json:"periods"`
+	// Cursor continues the last period. It is empty if that has ended.
+	Cursor string `json:"cursor"`
+	// NewestWriteAt is at least the time in the ID of every write in the segments, apart from those since a nonzero UncheckedSince.
+	NewestWriteAt  time.Time `json:"newest_write_at,omitzero"`
+	UncheckedSince time.Time `json:"unchecked_since,omitzero"`
+	// ArchivedCount counts all changes so far, also the pruned ones.
+	ArchivedCount int64 `json:"archived_count"`
+	IsPruned      bool  `json:"is_pruned,omitempty"`
+}
+
+// period is an uninterrupted part of the feed. It has every change that was acknowledged from StartedAt to CompleteUntil.
+type period struct {
+	StartedAt     time.Time `json:"started_at"`
+	CompleteUntil time.Time `json:"complete_until"`
+	FirstSegment  int       `json:"first_segment"`
+	LastSegment   int       `json:"last_segment"`
+	// LastSize is the committed size of LastSegment. The other segments have an end frame.
+	LastSize int64  `json:"last_size"`
+	Bases    []base `json:"bases"`
+	// EndCause says why the feed could not be continued.
+	EndCause string `json:"end_cause,omitempty"`
+}
+
+// base has each key's state at some instant between the start of Segment and FinishedAt.
+type base struct {
+	Segment    int       `json:"segment"`
+	FinishedAt time.Time `json:"finished_at"`
+	// SummaryStartedAt identifies the file.
+	SummaryStartedAt time.Time `json:"summary_started_at"`
+}
+
+func (m *manifest) getSharding() client.Sharding {
+	return client.Sharding{ClusterID: m.ClusterID, ShardCount: m.ShardCount}
+}
+
+func (m *manifest) getLastPeriod() *period { return &m.Periods[len(m.Periods)-1] }
+
+func (m *manifest) clone() manifest {
+	cloned := *m
+	cloned.Periods = slices.Clone(m.Periods)
+	return cloned
+}
+
+// checkCluster returns an error for the archive of another cluster.
+func (m *manifest) checkCluster(clusterID string) error {
+	if m.ClusterID != clusterID {
+		return fmt.Errorf("the archive is of cluster %q, and this is cluster %q", m.ClusterID, clusterID)
+	}
+	return nil
+}
+
+// findBase returns the newest base that had finished at instant.
+func (p *period) findBase(instant time.Time) (base, bool) {
+	for _, candidate := range slices.Backward(p.Bases) {
+		if !candidate.FinishedAt.After(instant) {
+			return candidate, true
+		}
+	}
+	return base{}, false
+}
+
+// isRestorable reports whether the segments reach the end of a base.
+func (p *period) isRestorable() bool {
+	_, exists := p.findBase(p.CompleteUntil)
+	return exists
+}
+
+// prune drops what no point in time from horizon on needs, and reports whether there was any. It keeps the newest restorable point.
+func (m *manifest) prune(horizon time.Time) (hasChanged bool) {
+	isRestorable := func(p period) bool { return p.isRestorable() }
+	for len(m.Periods) > 1 && m.Periods[0].CompleteUntil.Before(horizon) && slices.ContainsFunc(m.Periods[1:], isRestorable) {
+		m.Periods, hasChanged = m.Periods[1:], true
+	}
+	first := &m.Periods[0]
+	if first.CompleteUntil.Before(horizon) {
+		horizon = first.CompleteUntil
+	}
+	if kept, exists := first.findBase(horizon); exists && kept.Segment > first.FirstSegment {
+		first.Bases = first.Bases[slices.Index(first.Bases, kept):]
+		first.FirstSegment, first.StartedAt, hasChanged = kept.Segment, kept.FinishedAt, true
+	}
+	m.IsPruned = m.IsPruned || hasChanged
+	return hasChanged
+}
+
+// checksummedDocument is the content of a JSON file of the archive.
+type checksummedDocument struct {
+	Format   int             `json:"shiftkv_archive"`
+	Checksum string          `json:"sha256"`
+	Content  json.RawMessage `json:"content"`
+}
+
+func encodeDocument(content []byte) []byte {
+	checksum := sha256.Sum256(content)
+	return fmt.Appendf(nil, `{"shiftkv_archive":%d,"sha256":"%s","content":%s}`+"\n", formatVersion, hex.EncodeToString(checksum[:]), content)
+}
+
+func saveDocument(path string, document any) error {
+	content, err := json.Marshal(document)
+	if err != nil {
+		return err
+	}
+	return replaceFile(path, func(output io.Writer) error {
+		_, err := output.Write(encodeDocument(content))
+		return err
+	})
+}
+
+func loadDocument(path string, document any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var outer checksummedDocument
+	err = json.Unmarshal(data, &outer)
+	if err == nil && outer.Format > formatVersion {
+		return fmt.Errorf("%q has format version %d, and this program reads only version %d", path, outer.Format, formatVersion)
+	}
+	if err != nil || string(encodeDocument(outer.Content)) != string(data) || json.Unmarshal(outer.Content, document) != nil {
+		return fmt.Errorf("%q is damaged: the checksum does not match", path)
+	}
+	return nil
+}
+
+var errNotArchive = errors.New("not a shiftkv archive")
+
+func loadManifest(directory string) (loaded manifest, err error) {
+	if err = loadDocument(filepath.Join(directory, manifestName), &loaded); errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%q is %w: it has no %s", directory, errNotArchive, manifestName)
+	}
+	return loaded, err
+}
+
+// replaceFile is atomic and durable. Only one caller at a time may use a path.
+func replaceFile(path string, write func(io.Writer) error) error {
+	file, err := os.OpenFile(path+partialSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name()) // The next follower repeats it.
+		return err
+	}
+	return config.SyncParentDirectory(path)
+}

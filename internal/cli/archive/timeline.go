@@ -1,0 +1,147 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"io"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
+)
+
+// UndoOutcome says what an undo did with a key, or in a dry run would do.
+type UndoOutcome string
+
+// The outcomes of an undo.
+const (
+	// OutcomeRestored, OutcomeRecreated and OutcomeDeleted undo an overwrite, a deletion and a creation.
+	OutcomeRestored  UndoOutcome = "restored"
+	OutcomeRecreated UndoOutcome = "recreated"
+	OutcomeDeleted   UndoOutcome = "deleted"
+	// OutcomeUnchanged means that the key already has its earlier state.
+	OutcomeUnchanged UndoOutcome = "unchanged"
+	// OutcomeLaterWrite keeps the write or deletion of another token.
+	OutcomeLaterWrite UndoOutcome = "later_write"
+	// OutcomeConflict keeps a change that was made during the undo, or during a gap.
+	OutcomeConflict UndoOutcome = "conflict"
+
+	// The remaining outcomes leave a key for the operator to check.
+
+	// OutcomeSameValue keeps another token's write, although it repeats a value of the undone tokens.
+	OutcomeSameValue UndoOutcome = "same_value"
+	// OutcomeUnknownValue means that the archive lacks the earlier state.
+	OutcomeUnknownValue UndoOutcome = "unknown_value"
+	// OutcomeGap means that another token may have deleted the key again during a gap.
+	OutcomeGap UndoOutcome = "gap"
+)
+
+// maxRememberedValues bounds the memory that a key with very many writes takes.
+const maxRememberedValues = 8
+
+// keyState is a key's value or absence at some time. The hash is cryptographic, because the thief chooses values.
+type keyState struct {
+	isKnown, isAbsent bool
+	hash              [sha256.Size]byte
+	// The value is at location in file, in a change or else in an entry.
+	file     *dataFile
+	location location
+	isChange bool
+}
+
+func newChangeState(change Change, file *dataFile, located location) *keyState {
+	return &keyState{isKnown: !change.IsOverwritten, isAbsent: change.IsDeleted, hash: sha256.Sum256(change.Value), file: file, location: located, isChange: true}
+}
+
+func (state *keyState) isEqual(other *keyState) bool {
+	return state.isKnown && other.isKnown && state.isAbsent == other.isAbsent && (state.isAbsent || state.hash == other.hash)
+}
+
+// readValue needs a known state that is not absent.
+func (state *keyState) readValue() (value []byte, err error) {
+	err = state.file.readContent(func(content *io.SectionReader) error {
+		data, err := state.location.readFrom(content)
+		if err != nil {
+			return err
+		}
+		if state.isChange {
+			change, _, err := cutChange(data)
+			value = change.Value
+			return err
+		}
+		entry, _, err := entrycodec.Cut(data)
+		value = entry.Value
+		return err
+	})
+	return value, err
+}
+
+// timeline folds the changes of one key, in order, into what an undo must do. Its size does not depend on their number.
+//
+// The target is the state before the last uninterrupted sequence of undone changes. So a genuine write between two of the thief's is
+// restored, and a repeated undo finds its own write last.
+type timeline struct {
+	// base is the state at the start of the current period. It becomes unknown if one of that period's changes may have caused it.
+	base *keyState
+	// maxBaseVersion bounds the versions that base can include.
+	maxBaseVersion uint64
+
+	// last, lastVersion and lastWriter describe the last change, and isGapAfterLast that it is from an earlier period.
+	last                         *keyState
+	lastVersion                  uint64
+	lastWriter                   string
+	isLastUndone, isGapAfterLast bool
+
+	target *keyState
+	// bridges are the bases which show that the key did not change in a gap within the sequence.
+	bridges []*keyState
+	// undoneHashes has the last values of the undone tokens.
+	undoneHashes [][sha256.Size]byte
+}
+
+// startPeriod precedes the changes of each period.
+func (t *timeline) startPeriod(base *keyState, maxBaseVersion uint64) {
+	t.base, t.maxBaseVersion, t.isGapAfterLast = base, maxBaseVersion, true
+}
+
+func (t *timeline) addChange(change Change, state *keyState, isUndone bool) {
+	if change.Version <= t.maxBaseVersion && state.isEqual(t.base) {
+		t.base.isKnown = false
+	}
+	switch {
+	case !isUndone:
+	case !t.isGapAfterLast && t.isLastUndone:
+	case !t.isGapAfterLast:
+		t.target, t.bridges = t.last, nil
+	case t.isLastUndone && !t.last.isAbsent && t.last.isEqual(t.base):
+		t.bridges = append(t.bridges, t.base)
+	default:
+		t.target, t.bridges = t.base, nil
+	}
+	if isUndone && !state.isAbsent {
+		t.undoneHashes = append(t.undoneHashes[max(0, len(t.undoneHashes)+1-maxRememberedValues):], state.hash)
+	}
+	t.last, t.lastVersion, t.lastWriter, t.isLastUndone, t.isGapAfterLast = state, change.Version, change.TokenID, isUndone, false
+}
+
+// selectOutcome needs at least one undone change. The first three outcomes need a write of target.
+func (t *timeline) selectOutcome() UndoOutcome {
+	isTargetKnown := t.target.isKnown && !slices.ContainsFunc(t.bridges, func(bridge *keyState) bool { return !bridge.isKnown })
+	switch {
+	case isTargetKnown && t.last.isEqual(t.target):
+		return OutcomeUnchanged
+	case !t.isLastUndone && !t.last.isAbsent && slices.Contains(t.undoneHashes, t.last.hash):
+		return OutcomeSameValue
+	case !t.isLastUndone:
+		return OutcomeLaterWrite
+	case !isTargetKnown:
+		return OutcomeUnknownValue
+	case t.target.isAbsent:
+		return OutcomeDeleted
+	case !t.last.isAbsent:
+		return OutcomeRestored
+	case t.isGapAfterLast:
+		// Absence has no version that would show a deletion in the gap.
+		return OutcomeGap
+	default:
+		return OutcomeRecreated
+	}
+}
