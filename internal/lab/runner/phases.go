@@ -79,6 +79,9 @@ func (r *runner) runPhases(ctx context.Context) error {
 	if err := r.runPhase(ctx, "startup", schedule.Startup, r.waitUntilReady); err != nil {
 		return err
 	}
+	if err := r.startMirror(ctx); err != nil {
+		return err
+	}
 	if err := r.runPhase(ctx, "preload", schedule.Preload, r.preloadKeys); err != nil {
 		return err
 	}
@@ -104,7 +107,7 @@ func (r *runner) runPhases(ctx context.Context) error {
 	}
 	// The history is complete without the final read, so its failure must not prevent the report.
 	r.reportProblem(r.runPhase(ctx, "final_read", schedule.FinalRead, func(ctx context.Context) error {
-		err := r.readFinalState(ctx)
+		err := errors.Join(r.readFinalState(ctx), r.checkMirror(ctx))
 		if r.hasIntruder() {
 			err = errors.Join(err, r.checkIntruder(ctx))
 		}
@@ -167,6 +170,9 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 	})
 	if baselineStart := r.phaseEnd; s.Gates.HasHealthCheck && r.Topology.MachineIndex == 0 {
 		load.Go(func() { r.runHealthChecks(ctx, baselineStart, attackStart) })
+	}
+	if r.mirror != nil {
+		load.Go(func() { r.mirror.RunKills(ctx, attackStart) })
 	}
 	r.phaseEnd = recoveryEnd
 	followers.setAttackStart(attackStart)

@@ -22,6 +22,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/labnode"
 	"github.com/jorvik-press/shiftkv/internal/lab/machinespeed"
+	"github.com/jorvik-press/shiftkv/internal/lab/mirror"
 	"github.com/jorvik-press/shiftkv/internal/lab/provision"
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
@@ -71,6 +72,8 @@ type runner struct {
 	admin        *adminPool
 	// generator is nil on a machine that sends no load.
 	generator *workload.Generator
+	// mirror is nil unless the scenario has one.
+	mirror *mirror.Mirror
 	// floodSender is nil on a machine that sends no flood, and recorder on one that sends nothing.
 	floodSender *flood.Sender
 	recorder    *history.Recorder

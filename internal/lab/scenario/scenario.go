@@ -33,6 +33,7 @@ type Scenario struct {
 	HasStolenSecrets bool     `yaml:"stolen_secrets"`
 	Probing          *Probing `yaml:"probing"`
 	Upgrade          *Upgrade `yaml:"upgrade"`
+	Mirror           *Mirror  `yaml:"mirror"`
 	// HasControl precedes the run with that of BuildControl.
 	HasControl bool `yaml:"with_control"`
 }

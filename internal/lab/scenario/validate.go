@@ -50,6 +50,7 @@ func validate(s *Scenario, root *yaml.Node) error {
 	v.validateZones(s)
 	v.validateUpgrade(s)
 	v.validateFollowers(s)
+	v.validateMirror(s)
 	v.enter("schedule").validateSchedule(s.Schedule)
 	v.enter("keys").validateKeys(s.Keys)
 	v.enter("workload").validateWorkload(s.Workload)
