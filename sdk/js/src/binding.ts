@@ -15,12 +15,31 @@ export function parseClusterId(text: unknown): string {
   return text.toLowerCase();
 }
 
-/** The ID of the only cluster whose responses count. Once set, it never changes. */
+/** The ID of the only cluster whose responses count. Once set, it changes only to a successor. */
 export class ClusterBinding {
   id: string | undefined;
+  /** The Unix time at which the client left each earlier cluster. */
+  readonly leaveTimes = new Map<string | undefined, number>();
+  /** The attempts of writes that each cluster may have received. */
+  private readonly writeCounts = new Map<string | undefined, number>();
 
   constructor(clusterId: string | undefined, token: string | undefined) {
     this.id = clusterId === undefined ? token?.match(/^skv_([\da-f]{32})_/)?.[1] : parseClusterId(clusterId);
+  }
+
+  moveTo(id: string): void {
+    this.leaveTimes.set(this.id, Date.now());
+    this.id = id;
+  }
+
+  countWrites(id: string | undefined, delta: number): void {
+    this.writeCounts.set(id, (this.writeCounts.get(id) ?? 0) + delta);
+  }
+
+  /** Reports whether the client has sent writes to a cluster that it did not leave before the time of `writeId`. */
+  mayPredecessorHaveWrite(writeId: string): boolean {
+    const time = parseInt(writeId.replace("-", "").slice(0, 12), 16);
+    return [...this.leaveTimes].some(([id, leftAt]) => time <= leftAt && this.writeCounts.get(id));
   }
 
   getHeaders(requestId: string): Record<string, string> {
@@ -29,7 +48,6 @@ export class ClusterBinding {
 
   /** Reduces a reply from another cluster to a failure that says nothing about a key. */
   checkReply(reply: Reply): Reply {
-    this.id ??= reply.clusterId;
     return reply.status === 0 || reply.clusterId === this.id || reply.error?.code === "wrong-cluster"
       ? reply
       : discardReply(reply, `is from cluster ${JSON.stringify(reply.clusterId)}, expected ${this.id}`);

@@ -4,6 +4,7 @@ import { encodeKey, formatKeyTarget, formatVersion, prependParameter } from "./e
 import { awaitRead } from "./read.js";
 import { Refresher } from "./refresh.js";
 import type { Reply } from "./reply.js";
+import { SuccessorLookup } from "./successor.js";
 import { createReadRequest, Transport } from "./transport.js";
 import type {
   CallOptions,
@@ -33,7 +34,10 @@ export class Client {
     this.transport = new Transport(config);
     this.writer = new Writer(this.transport);
     this.refresher = new Refresher(this.transport, config.endpointStorage);
-    if (!Array.isArray(config.endpoints) && !config.disableEndpointRefresh) {
+    const hasFixedURLs = Array.isArray(config.endpoints) || Boolean(config.disableEndpointRefresh);
+    const lookup = new SuccessorLookup(this.transport, this.refresher, hasFixedURLs);
+    this.transport.onWrongCluster = (node) => lookup.askNode(node);
+    if (!hasFixedURLs) {
       this.transport.onCall = () => this.refresher.scheduleRefresh();
     }
   }
@@ -109,6 +113,11 @@ export class Client {
 
   getEndpoints(): string[] {
     return [...this.transport.roster.urls];
+  }
+
+  /** Returns the ID of the cluster whose answers count, which changes with a move to a successor. */
+  getClusterId(): string | undefined {
+    return this.transport.cluster.id;
   }
 
   getCounters(): Counters {

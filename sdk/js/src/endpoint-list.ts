@@ -6,7 +6,8 @@ const MAX_ENDPOINT_COUNT = 1 << 16;
 
 /** A checked list of endpoints. One that was given as an array has no `clusterId` or `digest`. */
 export interface Roster {
-  clusterId?: string;
+  clusterId?: string | undefined;
+  predecessors?: readonly string[] | undefined;
   version: bigint;
   digest?: bigint | undefined;
   urls: readonly string[];
@@ -23,7 +24,15 @@ export function parseRoster(source: unknown, requiresSecureTransport: boolean): 
       urls: [...new Set(source.map((text) => parseBaseURL(text, requiresSecureTransport)))],
     };
   }
-  const { format, cluster_id, version, digest, urls: patterns, zones = [] }: Partial<EndpointList> = Object(source);
+  const {
+    format,
+    cluster_id,
+    version,
+    digest,
+    urls: patterns,
+    zones = [],
+    predecessors,
+  }: Partial<EndpointList> = Object(source);
   if (format !== 1 || !Array.isArray(patterns) || !Array.isArray(zones) || !zones.every(Array.isArray)) {
     throw new TypeError(
       'endpoints must be the parsed output of "shiftkv endpoints export", or an array of at least one URL',
@@ -32,6 +41,7 @@ export function parseRoster(source: unknown, requiresSecureTransport: boolean): 
   const { urls } = parseRoster(expandPatterns(patterns), requiresSecureTransport);
   return {
     clusterId: parseClusterId(cluster_id),
+    predecessors: predecessors?.map(parseClusterId),
     version: parseVersion(version) ?? 0n,
     digest: parseVersion(digest),
     urls,

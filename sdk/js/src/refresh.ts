@@ -12,18 +12,22 @@ const REFRESH_RETRY_INTERVAL_MS = 60_000;
 /** Keeps the endpoints of `transport` current, and saves them in `storage`. */
 export class Refresher {
   private refreshAt = 0;
+  /** Selects the entry of `storage`, because the next start of the app has this ID too. */
+  private firstClusterId: string | undefined;
 
   constructor(
     private readonly transport: Transport,
     private readonly storage: EndpointStorage | undefined,
   ) {
-    try {
-      const saved = storage?.getItem(this.getStorageKey());
-      if (saved) {
-        transport.adoptEndpoints(JSON.parse(saved));
-      }
-    } catch {
-      // The configured list still works, and the next refresh replaces the damaged one.
+    this.loadSavedList();
+  }
+
+  adoptAndSaveList(list: unknown, keepsURLs = false): void {
+    // Another tab may have saved a successor's list, which this one must not replace with the predecessor's.
+    this.loadSavedList();
+    const key = this.getStorageKey();
+    if (this.transport.adoptEndpoints(list, keepsURLs)) {
+      this.storage?.setItem(key, JSON.stringify(list));
     }
   }
 
@@ -35,8 +39,8 @@ export class Refresher {
       const document = parseJSONObject(body);
       return status === 304 && digest ? "not-modified" : status === 200 && document.urls ? document : undefined;
     });
-    if (list !== "not-modified" && this.transport.adoptEndpoints(list)) {
-      this.storage?.setItem(this.getStorageKey(), JSON.stringify(list));
+    if (list !== "not-modified") {
+      this.adoptAndSaveList(list);
     }
   }
 
@@ -57,7 +61,20 @@ export class Refresher {
     Object(setTimeout(runRefresh, REFRESH_DELAY_MS)).unref?.();
   }
 
+  private loadSavedList(): void {
+    try {
+      const key = this.getStorageKey();
+      const saved = this.storage?.getItem(key);
+      if (saved) {
+        this.transport.adoptEndpoints(JSON.parse(saved));
+      }
+    } catch {
+      // The configured list still works, and the next refresh replaces the damaged one.
+    }
+  }
+
   private getStorageKey(): string {
-    return `shiftkv-endpoints-${this.transport.cluster.id}`;
+    this.firstClusterId ??= this.transport.cluster.id;
+    return `shiftkv-endpoints-${this.firstClusterId}`;
   }
 }

@@ -38,6 +38,8 @@ export class Transport {
     write: new TrafficClass(WRITE_SCHEDULE, performance.now(), Math.random),
   };
   onCall: (() => void) | undefined;
+  /** Runs before a reply from another cluster, or from a retired one, is checked. It may change `cluster`. */
+  onWrongCluster: ((node: string) => Promise<void>) | undefined;
   isClosed = false;
   readonly counters = { reads: 0, writes: 0, attempts: 0, hedges: 0, retries: 0 };
   /** Called by `close`. Every call and every attempt in progress has one entry. */
@@ -56,7 +58,7 @@ export class Transport {
     this.#config = { ...config };
     this.roster = this.parseEndpoints(config.endpoints);
     this.cluster = new ClusterBinding(config.clusterId ?? this.roster.clusterId, config.token);
-    this.checkCluster(this.roster);
+    this.bindToCluster(this.roster);
     this.selector = new Selector(this.roster.urls, this.roster.urlsByZone, Math.random);
   }
 
@@ -64,11 +66,19 @@ export class Transport {
     return Boolean(this.#config.token);
   }
 
-  /** Returns false if the client has a newer list. After an error, the endpoints are unchanged. */
-  adoptEndpoints(list: unknown): boolean {
-    const roster = this.parseEndpoints(list);
-    this.checkCluster(roster);
-    if (roster.version >= this.roster.version) {
+  /**
+   * Returns false if the client has a newer list. After an error, the endpoints are unchanged. With `keepsURLs`, the
+   * client takes only the cluster from `list`.
+   */
+  adoptEndpoints(list: unknown, keepsURLs = false): boolean {
+    const { clusterId, predecessors } = parseRoster(list, false);
+    const roster = keepsURLs
+      ? { ...this.roster, clusterId, predecessors, version: 0n, digest: undefined }
+      : this.parseEndpoints(list);
+    if (clusterId && (this.cluster.leaveTimes.has(clusterId) || this.roster.predecessors?.includes(clusterId))) {
+      return false;
+    }
+    if (this.bindToCluster(roster) || roster.version >= this.roster.version) {
       this.roster = roster;
       this.selector.setNodes(roster.urls, roster.urlsByZone);
     }
@@ -100,7 +110,19 @@ export class Transport {
         return decodeNetworkError(cause);
       }
     }
-    return this.cluster.checkReply(await this.fetchReply(plan, request, controller, onProgress));
+    const [requestedId, writeCount] = [this.cluster.id, Number(["PUT", "DELETE"].includes(request.method))];
+    this.cluster.countWrites(requestedId, writeCount);
+    const reply = await this.fetchReply(plan, request, controller, onProgress);
+    const isMisdirected = reply.error?.code === "wrong-cluster";
+    if (isMisdirected) {
+      this.cluster.countWrites(requestedId, -writeCount);
+    }
+    this.cluster.id ??= reply.clusterId;
+    const isCurrent = (requestedId ?? reply.clusterId) === this.cluster.id;
+    if (reply.clusterId && isCurrent && (isMisdirected || reply.clusterId !== this.cluster.id)) {
+      await this.onWrongCluster?.(plan.node);
+    }
+    return this.cluster.checkReply(reply);
   }
 
   private discoverCluster(): Promise<string> {
@@ -111,7 +133,8 @@ export class Transport {
     });
   }
 
-  private async fetchReply(
+  /** Like `sendRequest`, but accepts any cluster. */
+  async fetchReply(
     { node, kind, requestId = createRequestId() }: Pick<PlannedAttempt, "node" | "kind" | "requestId">,
     request: Request,
     controller: AbortController,
@@ -135,7 +158,9 @@ export class Transport {
         // would make Chromium bypass its cache of preflights.
         cache: request.kind === "read" ? "no-store" : "default",
         credentials: "omit",
-        redirect: "error",
+        // Neither mode follows a redirect. `fetch` repeats a request after 421, and with "error" Node.js then fails
+        // for lack of the body.
+        redirect: request.body ? "manual" : "error",
         referrerPolicy: "no-referrer",
         signal: controller.signal,
       });
@@ -153,9 +178,15 @@ export class Transport {
     return parseRoster(source, this.hasToken && !this.#config.allowPlaintextTokens);
   }
 
-  private checkCluster({ clusterId }: Roster): void {
-    if (clusterId && clusterId !== this.cluster.id) {
+  /** Returns true if the client has moved to a successor, and throws for the list of an unrelated cluster. */
+  private bindToCluster({ clusterId, predecessors }: Roster): boolean {
+    if (!clusterId || clusterId === this.cluster.id) {
+      return false;
+    }
+    if (!this.cluster.id || !predecessors?.includes(this.cluster.id)) {
       throw new TypeError(`the endpoint list is for cluster ${clusterId}, expected ${this.cluster.id}`);
     }
+    this.cluster.moveTo(clusterId);
+    return true;
   }
 }

@@ -13,6 +13,8 @@ export interface EndpointList {
   urls: readonly string[];
   /** Repeats the URLs of each zone, if there are several. A client prefers the zones that are near to it. */
   zones?: readonly (readonly string[])[] | undefined;
+  /** The IDs of the clusters whose clients move to this one. */
+  predecessors?: readonly string[] | undefined;
 }
 
 /** A synchronous store, such as `localStorage`. */
@@ -24,13 +26,13 @@ export interface EndpointStorage {
 export interface ClientConfig {
   /** The list of all nodes, which is refreshed in the background, or URLs that only `refreshEndpoints` changes. */
   endpoints: EndpointList | readonly string[];
-  /** Keeps the refreshed list for the next start. */
+  /** Keeps the refreshed list, or that of a successor, for the next start. */
   endpointStorage?: EndpointStorage | undefined;
   /** Leaves the list as it is, for nodes that are reached at other URLs than their public ones. */
   disableEndpointRefresh?: boolean | undefined;
   /**
-   * The only cluster whose answers count. The default is the ID in `endpoints`, or in `token`. With none, the client
-   * first asks up to 9 endpoints, and needs one ID from a majority of them.
+   * The only cluster whose answers count, until a node names its successor. The default is the ID in `endpoints`, or
+   * in `token`. With none, the client first asks up to 9 endpoints, and needs one ID from a majority of them.
    */
   clusterId?: string | undefined;
   /** The secret that authorizes writes. Reads never send it. */

@@ -49,6 +49,7 @@ export class Writer {
       if (result.outcome === "saved" && isIdReused && resultOrCause instanceof ShiftKVError) {
         result = await confirmWrite(call, request);
       }
+      result = this.checkFailure(result, writeId);
       if (result.outcome === "saved") {
         return { ...result, writeId };
       }
@@ -62,11 +63,20 @@ export class Writer {
   async resolveWrite(key: Key, writeId: string, options: CallOptions): Promise<Resolution> {
     const request = this.buildRequests("unknown", writeId, () => buildResolveRequest(encodeKey(key), writeId));
     const call = new Call(this.transport, request, options);
-    const result = await awaitResolution(call, request).finally(() => call.stop());
+    const result = this.checkFailure(await awaitResolution(call, request).finally(() => call.stop()), writeId);
     if (result.outcome === "unknown") {
       throw new WriteError("unknown", writeId, result.error);
     }
     return result.outcome === "saved" ? { ...result, writeId } : { outcome: "failed", writeId };
+  }
+
+  /** Makes a failed write unknown if a predecessor may have saved it. The successor's answer says nothing about that. */
+  private checkFailure(result: Result, writeId: string): Result {
+    if (result.outcome !== "failed" || !this.transport.cluster.mayPredecessorHaveWrite(writeId)) {
+      return result;
+    }
+    const message = "the client has moved to a successor cluster, and the write may be saved only in the predecessor";
+    return { outcome: "unknown", error: new ShiftKVError("cluster-changed", message) };
   }
 
   /** Reports a request that no node would accept as a `WriteError` with `outcome`. */

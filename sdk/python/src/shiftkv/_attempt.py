@@ -41,6 +41,8 @@ class Reply:
     error: ShiftKVError | None = None
     retry_after_seconds: int = 0
     is_cluster_overloaded: bool = False
+    # The cluster of a node that has answered this request with 421.
+    misdirected_cluster_id: str = ""
 
     def get_rejection(self) -> ShiftKVError | None:
         """Return `error` if every other node would respond with it too."""
@@ -55,8 +57,8 @@ class Attempt:
 
     def __init__(self, endpoint: Endpoint, cluster_id: str, tls_context: ssl.SSLContext | None) -> None:
         self.is_receiving_large_body = False
-        self._endpoint = endpoint
-        self._cluster_id = cluster_id
+        self.endpoint = endpoint
+        self.cluster_id = cluster_id
         self._tls_context = tls_context
         self._request_id = secrets.token_hex(8)
         # Keeps `cancel` from using a descriptor that has been closed and reused.
@@ -85,11 +87,11 @@ class Attempt:
                 self._cancellation_socket = None
 
     def _describe_network_error(self, error: Exception) -> ShiftKVError:
-        return ShiftKVError("network-error", f"{self._endpoint.host}:{self._endpoint.port}: {error!r}")
+        return ShiftKVError("network-error", f"{self.endpoint.host}:{self.endpoint.port}: {error!r}")
 
     def _create_connection(self) -> http.client.HTTPConnection:
-        host, port = self._endpoint.host, self._endpoint.port
-        if self._endpoint.is_tls:
+        host, port = self.endpoint.host, self.endpoint.port
+        if self.endpoint.is_tls:
             return http.client.HTTPSConnection(host, port, timeout=SOCKET_TIMEOUT_SECONDS, context=self._tls_context)
         return http.client.HTTPConnection(host, port, timeout=SOCKET_TIMEOUT_SECONDS)
 
@@ -103,12 +105,12 @@ class Attempt:
             )
 
     def _send_request(self, connection: http.client.HTTPConnection, request: Request) -> None:
-        headers = {**request.headers, "Shiftkv-Cluster-Id": self._cluster_id, "Shiftkv-Request-Id": self._request_id}
+        headers = {**request.headers, "Shiftkv-Cluster-Id": self.cluster_id, "Shiftkv-Request-Id": self._request_id}
         if request.body is not None:
             headers["Shiftkv-Size"] = str(len(request.body))
         # A node may refuse a request and close the connection before it has read the body.
         with contextlib.suppress(BrokenPipeError, ConnectionResetError):
-            connection.request(request.method, self._endpoint.base_path + request.target, request.body, headers)
+            connection.request(request.method, self.endpoint.base_path + request.target, request.body, headers)
 
     def _exchange_messages(self, connection: http.client.HTTPConnection, request: Request) -> Reply:
         self._send_request(connection, request)
@@ -119,18 +121,22 @@ class Attempt:
     def _decode_response(self, status: int, headers: http.client.HTTPMessage, body: bytes) -> Reply:
         # A node that refuses a request unread sends no IDs, but its Retry-After still applies.
         retry_after_seconds = min(parse_integer(headers.get("Retry-After", "")), MAX_RETRY_AFTER_SECONDS)
-        is_other_cluster = headers.get("Shiftkv-Cluster-Id", self._cluster_id) != self._cluster_id
+        is_other_cluster = headers.get("Shiftkv-Cluster-Id", self.cluster_id) != self.cluster_id
         is_cluster_overloaded = headers.get("Shiftkv-Overload") == "cluster" and not is_other_cluster
+        is_misdirected = status == 421 and headers.get("Shiftkv-Request-Id") == self._request_id
+        misdirected_id = headers.get("Shiftkv-Cluster-Id", "") if is_misdirected else ""
         try:
             self._check_binding(status, headers, {"Shiftkv-Size": str(len(body))})
             error = decode_problem(status, headers.get("Shiftkv-Problem", ""), body) if status != 200 else None
         except ShiftKVError as unexpected_response:
-            return Reply(0, b"", "", unexpected_response, retry_after_seconds, is_cluster_overloaded)
-        return Reply(status, body, headers.get("ETag", ""), error, retry_after_seconds, is_cluster_overloaded)
+            return Reply(0, b"", "", unexpected_response, retry_after_seconds, is_cluster_overloaded, misdirected_id)
+        return Reply(
+            status, body, headers.get("ETag", ""), error, retry_after_seconds, is_cluster_overloaded, misdirected_id
+        )
 
     def _check_binding(self, status: int, headers: http.client.HTTPMessage, further_headers: Mapping[str, str]) -> None:
         expected_headers = {
-            "Shiftkv-Cluster-Id": self._cluster_id,
+            "Shiftkv-Cluster-Id": self.cluster_id,
             "Shiftkv-Request-Id": self._request_id,
             **further_headers,
         }

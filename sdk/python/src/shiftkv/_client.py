@@ -3,19 +3,19 @@
 import base64
 import json
 import math
+import os
 import re
 import ssl
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 from urllib.parse import urlencode
 
-from ._attempt import MAX_VALUE_SIZE, Attempt, Reply, Request, parse_integer, parse_json_object
-from ._cluster import parse_endpoints, select_cluster_id
+from ._attempt import MAX_VALUE_SIZE, Reply, Request, parse_integer, parse_json_object
+from ._binding import Binding
 from ._encoding import Item, KeyType, check_version, encode_bytes, encode_key
 from ._errors import ConflictError, ShiftKVError, WriteError, WriteFailedError, WriteUnknownError
 from ._failover import Call, Result
 from ._watch import Watch
-from ._watch_stream import Stream
 from ._write_id import create_write_id, parse_write_id
 
 
@@ -23,7 +23,8 @@ class Client:
     """A client of one cluster. It keeps no connections, so threads and forked processes may share it.
 
     `endpoints` is the parsed output of `shiftkv endpoints export`, or a list of URLs. Only the cluster that the
-    endpoint list, `cluster_id` or `token` names can answer. Timeouts are in seconds, and cover a whole call.
+    endpoint list, `cluster_id` or `token` names can answer, until a node names its successor. `endpoint_cache_file`
+    remembers that move for the next start. Timeouts are in seconds, and cover a whole call.
     A key or a value of type `str` is encoded as UTF-8.
     """
 
@@ -37,26 +38,29 @@ class Client:
         write_timeout: float = 15.0,
         tls_context: ssl.SSLContext | None = None,
         allow_plaintext_tokens: bool = False,
+        endpoint_cache_file: str | os.PathLike[str] | None = None,
     ) -> None:
-        self._endpoints = parse_endpoints(endpoints)
         if token is not None and not re.fullmatch(r"[!-~]+", token):
             raise ValueError("token must be printable ASCII, with no space or line break")
-        for endpoint in self._endpoints:
-            if token and not (endpoint.is_tls or endpoint.is_loopback() or allow_plaintext_tokens):
-                raise ValueError(
-                    f"refusing to send token to {endpoint.host} in plain text: use https or allow_plaintext_tokens"
-                )
         if not (0 < read_timeout < math.inf and 0 < write_timeout < math.inf):
             raise ValueError(
                 f"read_timeout {read_timeout} and write_timeout {write_timeout} must be positive and finite"
             )
-        if tls_context is None and any(endpoint.is_tls for endpoint in self._endpoints):
-            tls_context = ssl.create_default_context()
-        self._cluster_id = select_cluster_id(endpoints, cluster_id, token)
+        self._binding = Binding(
+            endpoints,
+            cluster_id,
+            token,
+            tls_context=tls_context,
+            allow_plaintext_tokens=allow_plaintext_tokens,
+            cache_file=endpoint_cache_file,
+        )
         self._token = token
         self._read_timeout = read_timeout
         self._write_timeout = write_timeout
-        self._tls_context = tls_context
+
+    def get_cluster_id(self) -> str:
+        """Return the ID of the cluster whose answers count, which changes with a move to a successor."""
+        return self._binding.cluster.id
 
     def get(self, key: str | bytes) -> Item | None:
         """Return the latest value of `key`, or None if it is absent. Raise ShiftKVError if neither is known."""
@@ -72,9 +76,7 @@ class Client:
 
         The first update has the state of every key, except those whose entry in `known_versions` is still current.
         """
-        watch: Watch[KeyType] = Watch(
-            self._endpoints, lambda endpoint: Stream(endpoint, self._cluster_id, self._tls_context)
-        )
+        watch: Watch[KeyType] = Watch(self._binding)
         watch.set_keys(keys, known_versions=known_versions)
         return watch
 
@@ -118,6 +120,11 @@ class Client:
     def _wait_for_outcome(self, request: Request, write_id: str) -> int:
         try:
             return self._run_call(request, lambda reply: decode_outcome(reply, write_id), self._write_timeout)
+        except WriteFailedError:
+            if not self._binding.may_predecessor_have_write(write_id):
+                raise
+            message = "the client has moved to a successor cluster, and the write may be saved only in the predecessor"
+            raise WriteUnknownError("cluster-changed", message, write_id) from None
         except WriteError:
             raise
         except ShiftKVError as error:
@@ -127,8 +134,7 @@ class Client:
     def _run_call(
         self, request: Request, decode_reply: Callable[[Reply], Result | None], timeout_seconds: float
     ) -> Result:
-        call = Call(self._endpoints, lambda endpoint: Attempt(endpoint, self._cluster_id, self._tls_context), request)
-        return call.wait_for_result(decode_reply, timeout_seconds)
+        return Call(self._binding, request).wait_for_result(decode_reply, timeout_seconds)
 
     def _format_authorization(self) -> dict[str, str]:
         if self._token is None:

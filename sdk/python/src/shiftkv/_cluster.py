@@ -58,10 +58,17 @@ def parse_url(url: str) -> Endpoint:
     return Endpoint(is_tls, parts.hostname, parts.port or (443 if is_tls else 80), parts.path.rstrip("/"))
 
 
+def list_predecessors(source: Mapping[str, Any] | Sequence[str]) -> frozenset[str]:
+    """Return the IDs of the clusters whose clients move to that of an endpoint list."""
+    return frozenset(source.get("predecessors") or () if isinstance(source, Mapping) else ())
+
+
 def select_cluster_id(source: Mapping[str, Any] | Sequence[str], cluster_id: str | None, token: str | None) -> str:
     """Return the ID that `cluster_id` or the endpoint list names, or else that of `token`."""
     listed_id = source.get("cluster_id") if isinstance(source, Mapping) else None
     token_match = re.match(r"skv_([0-9a-f]{32})_", token or "")
+    if cluster_id and cluster_id.lower() in list_predecessors(source):
+        cluster_id = None
     selected_id = cluster_id or listed_id or (token_match[1] if token_match else "")
     if not re.fullmatch(r"[0-9a-fA-F]{32}", selected_id):
         raise ValueError(

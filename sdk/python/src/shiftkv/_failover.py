@@ -6,10 +6,11 @@ import random
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import TypeVar
 
 from ._attempt import LARGE_BODY_SIZE, Attempt, Reply, Request
+from ._binding import Binding, Cluster
 from ._cluster import Endpoint
 from ._errors import ShiftKVError
 
@@ -25,12 +26,11 @@ Result = TypeVar("Result")
 class Call:
     """Sends one request to nodes in random order, with at most one pending attempt for each."""
 
-    def __init__(
-        self, endpoints: Sequence[Endpoint], create_attempt: Callable[[Endpoint], Attempt], request: Request
-    ) -> None:
-        self._create_attempt = create_attempt
+    def __init__(self, binding: Binding, request: Request) -> None:
+        self._binding = binding
+        self._cluster: Cluster | None = None
         self._request = request
-        self._idle_endpoints = deque(random.sample(endpoints, len(endpoints)))
+        self._idle_endpoints = deque[Endpoint]()
         self._pending_attempts: dict[Endpoint, Attempt] = {}
         self._replies: queue.SimpleQueue[tuple[Endpoint, Reply]] = queue.SimpleQueue()
         self._retry_times: dict[Endpoint, float] = {}
@@ -73,6 +73,10 @@ class Call:
 
     def _start_attempt(self, now: float) -> None:
         """Do nothing if every node has a pending attempt or is within its Retry-After."""
+        cluster = self._binding.cluster
+        if cluster is not self._cluster:
+            idle_endpoints = [endpoint for endpoint in cluster.endpoints if endpoint not in self._pending_attempts]
+            self._cluster, self._idle_endpoints = cluster, deque(random.sample(idle_endpoints, len(idle_endpoints)))
         endpoint = next((idle for idle in self._idle_endpoints if self._retry_times.get(idle, now) <= now), None)
         if endpoint is None:
             return
@@ -81,16 +85,17 @@ class Call:
             attempt_kind = "hedge" if self._pending_attempts else "retry"
             request = dataclasses.replace(request, headers={**request.headers, "Shiftkv-Attempt": attempt_kind})
         self._idle_endpoints.remove(endpoint)
-        attempt = self._pending_attempts[endpoint] = self._create_attempt(endpoint)
+        attempt = self._pending_attempts[endpoint] = Attempt(endpoint, cluster.id, cluster.tls_context)
         self._attempt_count += 1
         self._last_attempt_time = now
         threading.Thread(
-            target=lambda: self._replies.put((endpoint, attempt.fetch_reply(request))), daemon=True
+            target=lambda: self._replies.put((endpoint, self._binding.fetch_reply(attempt, request))), daemon=True
         ).start()
 
     def _record_failure(self, endpoint: Endpoint, reply: Reply) -> None:
         del self._pending_attempts[endpoint]
-        self._idle_endpoints.append(endpoint)
+        if self._cluster and endpoint in self._cluster.endpoints:
+            self._idle_endpoints.append(endpoint)
         self._retry_times[endpoint] = time.monotonic() + reply.retry_after_seconds
         if reply.is_cluster_overloaded:
             self._cluster_retry_time = max(self._cluster_retry_time, self._retry_times[endpoint])

@@ -2,16 +2,16 @@
 
 import math
 import threading
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Generic, Literal, Self
 from urllib.parse import quote_plus
 
-from ._cluster import Endpoint
+from ._binding import Binding
 from ._encoding import Item, KeyType, check_version, encode_key
 from ._errors import ShiftKVError
 from ._watch_batch import MAX_RESUME_SIZE, Batch, BatchOwner, KeyState
-from ._watch_stream import MAX_PROOF_AGE_SECONDS, Stream, SuspensionClock
+from ._watch_stream import MAX_PROOF_AGE_SECONDS, SuspensionClock
 
 MAX_BATCH_KEYS = 32
 # Nodes and common proxies accept 8 KiB of request line and headers.
@@ -43,11 +43,11 @@ class Watch(Generic[KeyType]):
     iterate, and any may call the other methods. A watch does not survive a fork.
     """
 
-    def __init__(self, endpoints: Sequence[Endpoint], create_stream: Callable[[Endpoint], Stream]) -> None:
+    def __init__(self, binding: Binding) -> None:
         self._clock = SuspensionClock()
         self._started_at = self._clock.get_time()
         self._condition = threading.Condition()
-        self._owner = BatchOwner(endpoints, create_stream, self._clock, self._condition, self._add_change)
+        self._owner = BatchOwner(binding, self._clock, self._condition, self._add_change)
         self._batches: list[Batch] = []
         self._caller_keys: dict[bytes, KeyType] = {}
         self._states: dict[bytes, KeyState] = {}
@@ -78,7 +78,11 @@ class Watch(Generic[KeyType]):
             if caller_keys.keys() == previous_keys:
                 return
             current_until = self._get_current_until() if caller_keys.keys() <= previous_keys else -math.inf
-            self._states = {key: self._states.get(key) or KeyState(versions.get(key, 0)) for key in caller_keys}
+            cluster_id = self._owner.binding.cluster.id
+            self._states = {
+                key: self._states.get(key) or KeyState(versions.get(key, 0), cluster_id=cluster_id)
+                for key in caller_keys
+            }
             self._pending = {key: item for key, item in self._pending.items() if key in caller_keys}
             for batch in self._batches:
                 batch.close()

@@ -6,12 +6,13 @@ import math
 import random
 import threading
 import time
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import urlencode
 
 from ._attempt import PROBLEM_TYPE_PREFIX, parse_integer
+from ._binding import Binding, create_moved_error
 from ._cluster import Endpoint
 from ._encoding import Item
 from ._errors import ShiftKVError
@@ -38,14 +39,15 @@ class KeyState:
 
     version: int
     is_absent: bool = False
+    # The cluster of `version`.
+    cluster_id: str = field(default="", compare=False)
 
 
 @dataclass(frozen=True)
 class BatchOwner:
     """`condition` guards the owner and all of its batches. `on_change` is called with it."""
 
-    endpoints: Sequence[Endpoint]
-    create_stream: Callable[[Endpoint], Stream]
+    binding: Binding
     clock: SuspensionClock
     condition: threading.Condition
     on_change: Callable[[bytes, Item | None], None]
@@ -100,21 +102,22 @@ class Batch:
 
     def _start_attempt(self, now: float) -> None:
         """Prefer a node that has not failed. Do nothing if every node is pending, or within its Retry-After."""
+        cluster = self._owner.binding.cluster
         idle = [
-            node
-            for node in self._owner.endpoints
-            if node not in self._streams and self._retry_times.get(node, now) <= now
+            node for node in cluster.endpoints if node not in self._streams and self._retry_times.get(node, now) <= now
         ]
         if not idle:
             return
         endpoint = random.choice([node for node in idle if node not in self._retry_times] or idle)
         parameters: list[tuple[str, bytes | str | int]] = []
         for key, state in self._states.items():
+            if state.cluster_id != cluster.id:
+                state.version, state.cluster_id, self._resume = 0, cluster.id, ""
             parameters.append(("key", key))
             if state.is_absent or state.version:
                 parameters.append(("if_none_match", 0 if state.is_absent else state.version))
         target = "/v1/watch?" + urlencode(parameters + ([("resume", self._resume)] if self._resume else []))
-        stream = self._streams[endpoint] = self._owner.create_stream(endpoint)
+        stream = self._streams[endpoint] = Stream(endpoint, cluster.id, cluster.tls_context)
         threading.Thread(target=self._read_stream, args=(endpoint, stream, target), daemon=True).start()
 
     def _read_stream(self, endpoint: Endpoint, stream: Stream, target: str) -> None:
@@ -127,6 +130,7 @@ class Batch:
                             return
                         self._apply_event(stream, event)
         except ShiftKVError as error:
+            self._owner.binding.look_up_successor(stream, stream.refusal)
             self._record_failure(endpoint, stream, error)
         except (TypeError, ValueError) as error:
             self._record_failure(endpoint, stream, ShiftKVError("unexpected-response", f"invalid event: {error!r}"))
@@ -166,6 +170,8 @@ class Batch:
 
     def _apply_event(self, stream: Stream, event: Event) -> None:
         name, fields = event
+        if stream.cluster_id != self._owner.binding.cluster.id:
+            raise create_moved_error()
         if name == "change":
             self._apply_change(fields)
         elif name == "current" and not self._unconfirmed:

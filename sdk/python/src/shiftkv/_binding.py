@@ -1,0 +1,153 @@
+"""The cluster whose answers count, which changes only to a successor."""
+
+import contextlib
+import json
+import math
+import os
+import ssl
+import tempfile
+import threading
+import time
+import uuid
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from ._attempt import Attempt, Reply, Request, parse_json_object
+from ._cluster import Endpoint, list_predecessors, parse_endpoints, select_cluster_id
+from ._errors import ShiftKVError
+
+# Follows a lookup that has found no successor.
+LOOKUP_INTERVAL_SECONDS = 1.0
+
+
+@dataclass(frozen=True)
+class Cluster:
+    id: str
+    endpoints: Sequence[Endpoint]
+    predecessors: frozenset[str]
+    tls_context: ssl.SSLContext | None
+
+
+class Binding:
+    """Any thread may read `cluster`. Nothing here waits for a lock, which a forked process could inherit held."""
+
+    def __init__(
+        self,
+        source: Mapping[str, Any] | Sequence[str],
+        cluster_id: str | None,
+        token: str | None,
+        *,
+        tls_context: ssl.SSLContext | None,
+        allow_plaintext_tokens: bool,
+        cache_file: str | os.PathLike[str] | None,
+    ) -> None:
+        self._requires_secure_transport = bool(token) and not allow_plaintext_tokens
+        self._has_fixed_urls = not isinstance(source, Mapping)
+        self._cache_file = Path(cache_file) if cache_file else None
+        endpoints = self._parse_endpoints(source)
+        self.cluster = Cluster(
+            select_cluster_id(source, cluster_id, token),
+            endpoints,
+            list_predecessors(source),
+            select_tls_context(tls_context, endpoints),
+        )
+        # The Unix time in milliseconds at which the client left each earlier cluster.
+        self._leave_times: dict[str, float] = {}
+        # The clusters that may have received a write are `_written_ids`, and those of `_pending_writes`.
+        self._written_ids: set[str] = set()
+        self._pending_writes: set[Attempt] = set()
+        self._next_lookup_time = 0.0
+        self._move_lock = threading.Lock()
+        self._load_cache_file()
+
+    def fetch_reply(self, attempt: Attempt, request: Request) -> Reply:
+        """Run `attempt`, and follow a successor that its node names."""
+        if is_write := request.method in ("PUT", "DELETE"):
+            self._pending_writes.add(attempt)
+        reply = attempt.fetch_reply(request)
+        if is_write and not reply.misdirected_cluster_id:
+            self._written_ids.add(attempt.cluster_id)
+        self._pending_writes.discard(attempt)
+        self.look_up_successor(attempt, reply)
+        if attempt.cluster_id != self.cluster.id:
+            return Reply(error=create_moved_error())
+        return reply
+
+    def may_predecessor_have_write(self, write_id: str) -> bool:
+        """Report whether the client has sent writes to a cluster that it did not leave before the time of the ID."""
+        id_time = uuid.UUID(write_id).int >> 80
+        written_ids = {attempt.cluster_id for attempt in self._pending_writes.copy()} | self._written_ids.copy()
+        return any(id_time <= self._leave_times.get(cluster_id, -1) for cluster_id in written_ids)
+
+    def look_up_successor(self, attempt: Attempt, reply: Reply) -> None:
+        """Ask the node of `attempt` for its endpoint list, if it has answered 421."""
+        node_cluster_id, now = reply.misdirected_cluster_id, time.monotonic()
+        if not node_cluster_id or attempt.cluster_id != self.cluster.id or now < self._next_lookup_time:
+            return
+        self._next_lookup_time = now + LOOKUP_INTERVAL_SECONDS
+        lookup = Attempt(attempt.endpoint, node_cluster_id, self.cluster.tls_context)
+        document = parse_json_object(lookup.fetch_reply(Request("GET", "/v1/endpoints?format=compact")).body)
+        # Another process may have saved a later successor's list, which this one must not replace.
+        self._load_cache_file()
+        # Fixed URLs, such as that of a load balancer, stay if they lead to the successor.
+        if self._adopt_successor(document, self._has_fixed_urls and document.get("cluster_id") == node_cluster_id):
+            self._next_lookup_time = 0.0
+            self._save_cache_file(document)
+
+    def _adopt_successor(self, document: dict[str, Any], keeps_urls: bool) -> bool:
+        """Return False unless `document` is the valid list of a successor."""
+        if not self._move_lock.acquire(blocking=False):
+            return False
+        try:
+            previous, predecessors = self.cluster, list_predecessors(document)
+            successor_id = select_cluster_id(document, None, None)
+            if previous.id not in predecessors or successor_id in previous.predecessors | {previous.id}:
+                return False
+            endpoints = previous.endpoints if keeps_urls else self._parse_endpoints(document)
+            tls_context = select_tls_context(previous.tls_context, endpoints)
+            self._leave_times[previous.id] = math.inf
+            self.cluster = Cluster(successor_id, endpoints, previous.predecessors | predecessors, tls_context)
+            self._leave_times[previous.id] = time.time_ns() // 1_000_000
+        except (TypeError, ValueError):
+            return False
+        finally:
+            self._move_lock.release()
+        return True
+
+    def _parse_endpoints(self, source: Mapping[str, Any] | Sequence[str]) -> list[Endpoint]:
+        endpoints = parse_endpoints(source)
+        for endpoint in endpoints:
+            if self._requires_secure_transport and not (endpoint.is_tls or endpoint.is_loopback()):
+                raise ValueError(
+                    f"refusing to send token to {endpoint.host} in plain text: use https or allow_plaintext_tokens"
+                )
+        return endpoints
+
+    def _load_cache_file(self) -> None:
+        """Ignore a file that is missing, damaged or an unrelated cluster's."""
+        if self._cache_file:
+            with contextlib.suppress(OSError):
+                self._adopt_successor(parse_json_object(self._cache_file.read_bytes()), False)
+
+    def _save_cache_file(self, document: dict[str, Any]) -> None:
+        """A file that cannot be written must not fail the call."""
+        if self._cache_file:
+            with contextlib.suppress(OSError):
+                with tempfile.NamedTemporaryFile("w", dir=self._cache_file.parent, delete=False) as file:
+                    json.dump(document, file)
+                    file.flush()
+                    os.fchmod(file.fileno(), 0o644)
+                    os.fsync(file.fileno())
+                os.replace(file.name, self._cache_file)
+
+
+def select_tls_context(tls_context: ssl.SSLContext | None, endpoints: Sequence[Endpoint]) -> ssl.SSLContext | None:
+    if tls_context is None and any(endpoint.is_tls for endpoint in endpoints):
+        return ssl.create_default_context()
+    return tls_context
+
+
+def create_moved_error() -> ShiftKVError:
+    return ShiftKVError("cluster-changed", "the client has moved to a successor cluster")
