@@ -102,6 +102,7 @@ func TestPlannedMoveKeepsEveryWriteClientAndToken(t *testing.T) {
 	})
 	old.runCommand("cluster freeze")
 	old.requireWriteStatus(kept, http.StatusServiceUnavailable)
+	old.startCommand(old.token, "status --check").requireExit(t, 2, "frozen")
 	successor := old.startRestoredCluster("--planned-nodes", "400")
 	writer.Wait()
 	old.startDataCommand(old.token, "backup restore --overwrite "+old.getPath("cluster.backup")).requireExit(t, 1, "nothing was restored")
@@ -207,6 +208,7 @@ func TestTokensOfALostClusterNeedTheLaterRevocations(t *testing.T) {
 	const accepted = "token import --accept-later-revocations --revoked-holder manager "
 	successor.startCommand(successor.token, accepted+snapshot).requireExit(t, 1, "no successor")
 	successor.succeed(old)
+	successor.startDataCommand(successor.token, "token export "+snapshot).requireExit(t, 1, "refusing to replace")
 	successor.startCommand(successor.token, "token import "+snapshot).requireExit(t, 1, "may have tokens that were revoked after")
 	successor.startCommand(successor.token, accepted+"--revoked-holder misspelled "+snapshot).requireExit(t, 1, "misspelled")
 	successor.startCommand(successor.runCommand("token create --role write,admin,metrics,backup"), accepted+snapshot).requireExit(t, 1, "cluster init")
@@ -218,6 +220,42 @@ func TestTokensOfALostClusterNeedTheLaterRevocations(t *testing.T) {
 	for _, token := range []string{manager, child, operator, old.token} {
 		successor.requireWriteStatus(token, http.StatusUnauthorized)
 	}
+}
+
+func TestArchiveKeepsThePredecessorsAndTheLatestRevocation(t *testing.T) {
+	t.Parallel()
+	first := startCluster(t, 1)
+	requirePut(t, first.getURL(0), first.token, "name", "first")
+	second, third := first.startRestoredCluster(), startCluster(t, 1)
+	second.succeed(first)
+	// These tokens fill several pages of a snapshot.
+	rows := "holder,prefix\n"
+	for index := range 1500 {
+		rows += fmt.Sprintf("newsroom-%d,%01000d/\n", index, index)
+	}
+	second.runCommand("token create --role write --file " + second.writeFile("tokens.csv", rows))
+	kept, revoked := second.runCommand("token create --role write --holder kept"), second.runCommand("token create --role write --holder stolen")
+	archive, snapshot := second.getPath("archive"), second.getPath("archive/tokens.json")
+	follower := second.startDataCommand(second.runCommand("token create --role backup"), "backup follow "+archive)
+	isListed := func(holder string) bool {
+		content, _ := os.ReadFile(snapshot)
+		return strings.Contains(string(content), holder)
+	}
+	waitUntil(t, "the archive has a base and the tokens", func() bool {
+		verification := startProcess(t, "backup", "history", archive, "name")
+		<-verification.exited
+		return strings.Contains(verification.stdout.String(), "first") && isListed("stolen")
+	})
+	second.runCommand("token revoke --holder stolen")
+	waitUntil(t, "the archive has the revocation", func() bool { return !isListed("stolen") })
+	follower.stop(t)
+	second.nodes[0].stop(t)
+
+	third.runDataCommand("backup restore " + archive)
+	requireContains(t, third.readFile(third.succeed(second)), first.getClusterID())
+	requireContains(t, third.runCommand("token import --accept-later-revocations "+snapshot), "Imported 1501 tokens")
+	third.requireWriteStatus(kept, http.StatusOK)
+	third.requireWriteStatus(revoked, http.StatusUnauthorized)
 }
 
 func TestClusterInitChecksThePlannedSize(t *testing.T) {

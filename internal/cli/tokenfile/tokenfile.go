@@ -43,10 +43,12 @@ func Load(path string) (snapshot client.TokenSnapshot, _ error) {
 	return snapshot, nil
 }
 
-// Save writes snapshot atomically and durably. It replaces only another snapshot.
+// Save writes snapshot atomically and durably. It replaces only a snapshot of the same cluster, because a lost one cannot make another.
 func Save(path string, snapshot client.TokenSnapshot) error {
-	if _, err := Load(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if previous, err := Load(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("refusing to replace the file: %w", err)
+	} else if err == nil && previous.ClusterID != snapshot.ClusterID {
+		return fmt.Errorf("refusing to replace %q, which has the tokens of cluster %s, with those of %s", path, previous.ClusterID, snapshot.ClusterID)
 	}
 	return writeSnapshot(path, snapshot)
 }

@@ -76,3 +76,15 @@ type ImportedTokens struct {
 func (result ImportedTokens) String() string {
 	return fmt.Sprintf("stored=%d revoked=%d", result.StoredCount, result.RevokedCount)
 }
+
+// DescribeSuccession says why the cluster refuses writes, or returns "".
+func (status ClusterStatus) DescribeSuccession() string {
+	switch {
+	case status.SuccessorID != "":
+		return "retired, and sends its clients to " + status.SuccessorID
+	case status.IsFrozen:
+		return `frozen, and refuses writes until "shiftkv cluster unfreeze"`
+	default:
+		return ""
+	}
+}

@@ -69,6 +69,8 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 		AbsentNodes:        node.AbsentNodes,
 		HolderVersion:      node.HolderVersion,
 		IsRelocationPaused: node.IsRelocationPaused,
+		IsFrozen:           node.Succession.IsFrozen,
+		SuccessorID:        node.Succession.SuccessorID,
 		Shards:             make([]adminapi.ShardStatus, node.ShardCount+1),
 	}
 	ctx, cancel := context.WithTimeout(ctx, clusterStatusTimeout)
