@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/archive"
+	"github.com/jorvik-press/shiftkv/internal/cli/tokenfile"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
@@ -49,11 +51,13 @@ func (c *bulkCluster) applyWrites(writer *client.Client, writes ...string) {
 	}
 }
 
+func (c *bulkCluster) waitForArchive() string { return waitForArchive(c.T, c.getPath("archive")) }
+
 // waitForArchive returns a restorable time after the call, which precedes every later write.
-func (c *bulkCluster) waitForArchive() string {
+func waitForArchive(t *testing.T, directory string) string {
 	instant := time.Now().Add(100 * time.Millisecond)
-	waitUntil(c.T, "the archive has caught up", func() bool {
-		status, err := archive.ReadStatus(c.getPath("archive"))
+	waitUntil(t, "the archive has caught up", func() bool {
+		status, err := archive.ReadStatus(directory)
 		if err != nil || !status.IsRestorable {
 			instant = time.Now().Add(100 * time.Millisecond)
 		}
@@ -190,4 +194,34 @@ func TestRestoreOfPrefixLeavesClusterServing(t *testing.T) {
 		maps.Copy(racing, map[string]string{"a/changed": "saved", "a/deleted": "saved", "b/changed": "later", "b/extra": "later"})
 		cluster.requireContent(racing)
 	}
+}
+
+func TestArchiveOfLostClusterRestoresSuccessorWithItsTokens(t *testing.T) {
+	t.Parallel()
+	old, successor := startCluster(t, 1), startCluster(t, 1)
+	directory, tokenPath := old.getPath("archive"), old.getPath("archive/tokens.json")
+	kept, revoked := old.runCommand("token create --role write --holder kept"), old.runCommand("token create --role write --holder revoked")
+	follower := old.startDataCommand(old.token, "backup follow "+directory)
+	waitForArchive(t, directory)
+	old.runCommand("token revoke --holder revoked")
+	requirePut(t, old.getURL(0), kept, "key", "after the base")
+	waitUntil(t, "the archive has the revocation", func() bool {
+		snapshot, err := tokenfile.Load(tokenPath)
+		return err == nil && len(snapshot.Tokens) == 2
+	})
+	waitForArchive(t, directory)
+	old.nodes[0].stop(t)
+	follower.stop(t)
+
+	successor.runDataCommand("backup restore " + directory)
+	successor.succeed(old)
+	requireContains(t, successor.runCommand("token import --accept-later-revocations "+tokenPath), "Imported 1 tokens")
+	requireValue(t, successor.getURL(0), "key", "after the base")
+	successor.requireWriteStatus(kept, http.StatusOK)
+	successor.requireWriteStatus(revoked, http.StatusUnauthorized)
+
+	content, err := os.ReadFile(tokenPath)
+	requireNoError(t, err)
+	old.writeFile("archive/tokens.json", strings.Replace(string(content), "kept", "kepT", 1))
+	startProcess(t, "backup", "verify", directory).requireExit(t, 1, `tokens.json" is damaged`)
 }

@@ -3,6 +3,7 @@ package tokenfile
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,11 +23,24 @@ import (
 // maxConfirmationAge is the age at which a Refresher rewrites a file whose tokens have not changed.
 const maxConfirmationAge = time.Minute
 
+// document is the content of a file.
+type document struct {
+	client.TokenSnapshot
+	// Checksum detects damage. A file that was edited on purpose may lack it.
+	Checksum string `json:"checksum"`
+}
+
+func newDocument(snapshot client.TokenSnapshot) (document, error) {
+	content, err := json.Marshal(snapshot)
+	return document{snapshot, fmt.Sprintf("%x", sha256.Sum256(content))}, err
+}
+
 // Load reads the file that Save has written.
-func Load(path string) (snapshot client.TokenSnapshot, _ error) {
+func Load(path string) (client.TokenSnapshot, error) {
+	var snapshot, expected document
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return snapshot, err
+		return client.TokenSnapshot{}, err
 	}
 	if content, _, err = transform.Bytes(textfile.NewDecoder(), content); err == nil {
 		err = json.Unmarshal(content, &snapshot)
@@ -37,10 +51,16 @@ func Load(path string) (snapshot client.TokenSnapshot, _ error) {
 	if err == nil && (snapshot.ConfirmedAt.IsZero() || snapshot.NextAfter != "") {
 		err = errors.New("it lacks confirmed_at, or is one page of several")
 	}
+	if err == nil {
+		expected, err = newDocument(snapshot.TokenSnapshot)
+	}
+	if err == nil && snapshot.Checksum != "" && snapshot.Checksum != expected.Checksum {
+		return client.TokenSnapshot{}, fmt.Errorf(`%q is damaged: the checksum does not match. If you have edited it, remove the field "checksum"`, path)
+	}
 	if err != nil {
 		return client.TokenSnapshot{}, fmt.Errorf(`%q is not a file of "shiftkv token export": %w`, path, err)
 	}
-	return snapshot, nil
+	return snapshot.TokenSnapshot, nil
 }
 
 // Save writes snapshot atomically and durably. It replaces only a snapshot of the same cluster, because a lost one cannot make another.
@@ -54,7 +74,11 @@ func Save(path string, snapshot client.TokenSnapshot) error {
 }
 
 func writeSnapshot(path string, snapshot client.TokenSnapshot) error {
-	content, err := json.Marshal(snapshot)
+	saved, err := newDocument(snapshot)
+	if err != nil {
+		return err
+	}
+	content, err := json.Marshal(saved)
 	if err == nil {
 		err = renameio.WriteFile(path, append(content, '\n'), 0o600)
 	}
