@@ -14,7 +14,6 @@ import (
 
 // These constants describe the load generators of a run of 4,096 real nodes.
 const (
-	poolCount, maxIdleConnectionCount = 38, 2
 	// The packets of a connection include those that close it.
 	connectionPacketCount, requestPacketCount, responsePacketCount = 7, 1, 2
 	// TCP resends a lost packet after these timeouts, and doubles them.
@@ -23,14 +22,19 @@ const (
 
 var errClusterOverloaded = errors.New("the node has reported an overload of the cluster")
 
-// hostFrontend passes the attempts of apps through connection pools, the packet queue of the node's host, and the
+// hostFrontend passes the attempts of apps through their own connections, the packet queue of the node's host, and the
 // listener's read limit.
 type hostFrontend struct {
 	*fixture
-	// shedders and idleCounts are indexed by node.
+	// shedders is indexed by node.
 	shedders   []admission.Shedder
-	idleCounts [][poolCount]int
+	idleCounts map[appLink]int
 	counts     attemptCounts
+}
+
+type appLink struct {
+	app  *readerApp
+	node wire.NodeID
 }
 
 type attemptCounts struct {
@@ -39,7 +43,7 @@ type attemptCounts struct {
 }
 
 func newHostFrontend(f *fixture) *hostFrontend {
-	h := &hostFrontend{fixture: f, shedders: make([]admission.Shedder, f.Config.NodeCount), idleCounts: make([][poolCount]int, f.Config.NodeCount)}
+	h := &hostFrontend{fixture: f, shedders: make([]admission.Shedder, f.Config.NodeCount), idleCounts: map[appLink]int{}}
 	h.resetCounts()
 	return h
 }
@@ -64,9 +68,10 @@ func (h *hostFrontend) sendSegments(node wire.NodeID, packetCount int, timeout t
 	}
 }
 
-func (h *hostFrontend) sendAttempt(app *readerApp, node wire.NodeID, kind hedging.AttemptKind, isFinished *bool, read readFunction, done func(api.ReadResult, error)) {
-	idleCount := &h.idleCounts[node][app.address%poolCount]
-	releaseConnection := func() { *idleCount = min(*idleCount+1, maxIdleConnectionCount) }
+// sendAttempt calls onConnect if it opens a connection. It sends no request after the read has finished.
+func (h *hostFrontend) sendAttempt(app *readerApp, node wire.NodeID, kind hedging.AttemptKind, isFinished *bool, onConnect func(), read readFunction, done func(api.ReadResult, error)) {
+	link := appLink{app, node}
+	releaseConnection := func() { h.idleCounts[link]++ }
 	sendRequest := func() {
 		h.sendSegments(node, requestPacketCount, resendTimeout, isFinished, func() {
 			h.serveRequest(node, read, func(result api.ReadResult, err error) {
@@ -78,15 +83,15 @@ func (h *hostFrontend) sendAttempt(app *readerApp, node wire.NodeID, kind hedgin
 			})
 		})
 	}
-	if h.counts.byKind[kind]++; *idleCount > 0 {
-		*idleCount--
+	if h.counts.byKind[kind]++; h.idleCounts[link] > 0 {
+		h.idleCounts[link]--
 		sendRequest()
 		return
 	}
 	h.counts.connections++
 	h.sendSegments(node, 1, connectTimeout, isFinished, func() {
 		h.sendSegments(node, connectionPacketCount-1, connectTimeout, isFinished, func() {
-			if *isFinished {
+			if onConnect(); *isFinished {
 				releaseConnection()
 			} else {
 				sendRequest()

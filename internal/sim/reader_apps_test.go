@@ -74,7 +74,7 @@ func (f *fixture) sendAppRead(app *readerApp, read appRead, done func(time.Durat
 			if read.onAttempt != nil {
 				recordOutcome = read.onAttempt(wire.NodeID(node))
 			}
-			kind := call.GetKind(index)
+			kind, sentAt := call.GetKind(index), f.Now()
 			sendRead := func(operations api.Operations, done func(api.ReadResult, error)) {
 				if kind == hedging.EarlyHedge && operations.ShouldDeclineHedge() {
 					done(api.ReadResult{}, errHedgeDeclined)
@@ -85,6 +85,10 @@ func (f *fixture) sendAppRead(app *readerApp, read appRead, done func(time.Durat
 			handleResponse := func(result api.ReadResult, err error) {
 				recordOutcome(result, err)
 				switch {
+				case isDone && read.frontend != nil && err == nil:
+					app.selector.RecordLateAnswer(name, &app.class, sentAt, f.Now())
+				case isDone && read.frontend != nil && !errors.Is(err, sim.ErrConnectionLost):
+					app.selector.RecordLateContact(name, &app.class, f.Now())
 				case isDone:
 				case err == nil:
 					call.RecordAnswer(index, f.Now())
@@ -108,7 +112,13 @@ func (f *fixture) sendAppRead(app *readerApp, read appRead, done func(time.Durat
 			if read.frontend == nil {
 				sim.StartCall(f.Cluster, wire.NodeID(node), sendRead, handleResponse)
 			} else {
-				read.frontend.sendAttempt(app, wire.NodeID(node), kind, &isDone, sendRead, handleResponse)
+				read.frontend.sendAttempt(app, wire.NodeID(node), kind, &isDone, func() {
+					if isDone {
+						app.selector.RecordLateContact(name, &app.class, f.Now())
+					} else {
+						call.RecordConnection(index, name, f.Now())
+					}
+				}, sendRead, handleResponse)
 			}
 		}
 	}
