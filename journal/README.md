@@ -2,6 +2,8 @@
 
 Each `bug-*.md` file describes one bug. The other files record design decisions and measurements. [Replaced tests](replaced-tests.md) has the independent check of each changed test.
 
+[Clients in a congestion](clients-in-a-congestion.md) explains why warm readers missed more reads than cold ones.
+
 The tables give the state of every reported bug. An impossible fix has its argument in the linked file.
 
 ## Reproduction scripts of 17a5f10
@@ -473,4 +475,4 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A Raft message of a negative type made a node panic | fixed | [negative-raft-type](bug-negative-raft-type.md) |
 | After the loss of a distant zone, reads of its last writes wait for an election | open, in whole or in part | [reads-wait-for-distant-election](bug-reads-wait-for-distant-election.md) |
 | Writes are slow for seconds after one of two zones returns | open | [slow-writes-after-second-zone-returns](bug-slow-writes-after-second-zone-returns.md) |
-| One slow probe keeps a client in a far zone | open | [one-probe-hides-near-zone](bug-one-probe-hides-near-zone.md) |
+| One slow probe keeps a client in a far zone | fixed | [one-probe-hides-near-zone](bug-one-probe-hides-near-zone.md) |

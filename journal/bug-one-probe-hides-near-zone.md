@@ -1,8 +1,10 @@
 # One slow probe keeps a client in a far zone
 
-**Open. Found by** JavaScript clients on 30 real nodes. In 2 of 10 runs, the median stayed at 185 ms instead of 100 to 120 ms. One followed a loss of 60% of the near zone's packets. No read missed.
+**Fixed. Found by** JavaScript clients on 30 real nodes. In 2 of 10 runs, the median stayed at 185 ms instead of 100 to 120 ms. One followed a loss of 60% of the near zone's packets. No read missed.
 
-**Probable cause.** A [zone's distance](client-zones.md) is one sample, which holds for 5 minutes, also if a retransmission or a busy process has delayed it. Both clients have that rule.
-A second sample after a few seconds would cost every client more probes, and was not built.
+**Probable cause.** A [zone's distance](client-zones.md) was one sample, which held for 5 minutes, also if a retransmission or a busy process had delayed it.
 
-**Test.** `TestClientReturnsToTheNearZoneAfterOneSlowProbe` is expected to fail.
+**Fix.** In both clients it is the lesser of the last two samples, and a first sample of over 10 ms is repeated after 10 s. That costs a client two more requests for each such zone, once.
+A zone that has become more distant counts so only after 10 minutes. The real nodes were not run again.
+
+**Test.** `TestClientReturnsToTheNearZoneAfterOneSlowProbe` was an expected failure.

@@ -13,7 +13,7 @@ phones share neither. Its flood had 925 reads/s a node, and lost most packets. S
 | A connection pool option in the client | Not built: it is public API for a test, and the released client could not be measured with it. |
 | Virtual connections through `DialContext` | Chosen. An app borrows a real connection from request to response. The pool adds TLS. |
 
-A warm app that moves to another node usually finds a connection there, which a phone would not. Cold reads cover that cost.
+A warm app that moved to another node usually found a connection there, which a phone would not. [It now dials](clients-in-a-congestion.md).
 
 Mistakes on the way, all seen on a shared machine:
 

@@ -362,3 +362,12 @@ Each of 100 scripts, or its adapted copy, ran once at 9634a06 on a busy machine.
 |---|---|---|
 | `FuzzHandleDatagram` | A reply may exceed its datagram by one handshake block, if an offer is due. | A returned datagram carries an offer. `TestSpoofedDatagramsGetOneOfferInAnInterval` checks their rate. |
 | `TestUnreachablePeerHasBoundedQueueAndLeavesNoTimer` | It allows 2 hellos instead of 5. | A hello is repeated once. |
+
+## Clients in a congestion
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `TestDeclinedHedgeSuspendsEarlyHedgesAndCostsNoRetry`, now `TestDeclinedHedgeDelaysLaterHedgesAndCostsNoRetry`; its JavaScript twin; the traces | Unreviewed: changed contract | The next call hedges at 400 ms instead of never, and one retry starts at 800 ms instead of two or three. The test now also checks the times. |
+| `TestClientsShareAConnectionUntilAnExchangeIsAbandoned`, `TestPooledAppsReturnTheirConnectionAfterEachRead` | Unreviewed: changed contract | Each app has its own connections up to a budget. The three tests that replace them check both sides of it, and the abandoned exchange. |
+| The hedging model keeps a connection whose response takes up to 4 s instead of 2 | Unreviewed | It follows the Go client. |
+| The simulator's apps on slow hosts have their own connections, and count late responses | Unreviewed | They shared 38 pools. A move to another node now costs a handshake. |

@@ -16,9 +16,12 @@ const (
 	lastEarlyRound = 2
 	// firstWideRound is the first round with several attempts.
 	firstWideRound = 4
-	// After maxLateContactCount refusals that took the hedge delay, or connections that took slowConnectionDuration, a round has
-	// one attempt. Wide rounds are for silent nodes, and these nodes are saturated or behind a queue.
-	maxLateContactCount = 3
+	// From maxQueueScore on, a round has one attempt. Wide rounds are for silent nodes, and would only lengthen a queue. Each sign
+	// of a queue scores by how rarely an attack on a few nodes causes it.
+	maxQueueScore                                                             = 3
+	slowAnswersScore, lateRefusalScore, slowDeclineScore, slowConnectionScore = 1, 1, 2, 3
+	// A TCP handshake or a decline takes one round trip. After slowRoundTrip, the last wide round could bring no answer within 2 s.
+	slowRoundTrip = 250 * time.Millisecond
 	// freeIntervalGrowth lengthens the interval between free attempts after a sign of an overload.
 	freeIntervalGrowth = 2.5
 	// minLateness exceeds the error of timers in an idle process.
@@ -40,7 +43,7 @@ type Call struct {
 	attemptLimit int
 
 	// endedCount includes the aborted attempts, and failureCount does not.
-	endedCount, failureCount, declineCount, lateContactCount int
+	endedCount, failureCount, declineCount, queueScore int
 	// hasError is set once a node has failed the request, which was for shard.
 	hasError bool
 	shard    int
@@ -79,8 +82,12 @@ func NewCall(selector *Selector, class *Class, bodySize int, now time.Duration) 
 	selector.recordCall(now, bodySize)
 	class.setNodeCount(now, selector.width)
 	class.throttle.limitProbeWait(now)
+	queueScore := 0
+	if now < class.slowUntil {
+		queueScore = slowAnswersScore
+	}
 	return Call{
-		selector: selector, class: class, bodySize: bodySize, hasFreeAttempt: true,
+		selector: selector, class: class, bodySize: bodySize, hasFreeAttempt: true, queueScore: queueScore,
 		createdAt: now, firstDelay: class.getHedgeDelay(now), roundStartedAt: now, wakeAt: now,
 	}
 }
@@ -240,8 +247,8 @@ func (c *Call) getLimiter(kind AttemptKind) *Limiter {
 }
 
 func (c *Call) isBehindSchedule() bool {
-	if c.lateContactCount >= maxLateContactCount {
-		return c.getLastStart() < c.roundStartedAt
+	if c.queueScore >= maxQueueScore && c.getLastStart() >= c.roundStartedAt {
+		return false
 	}
 	totals := c.class.attemptTotals
 	return len(c.attempts) < max(min(totals[min(c.round, len(totals)-1)], c.attemptLimit), 1+min(c.failureCount, maxImmediateRetries))

@@ -12,8 +12,6 @@ const (
 	ConnectionRaceDelay = 150 * time.Millisecond
 	// RacersPerCall limits the further nodes. If 12% are blocked, an attempt and its racers all fail for 1 read in 4,800.
 	RacersPerCall = 3
-	// After a TCP handshake of slowConnectionDuration, a new connection of the last wide round could bring no answer within 2 s.
-	slowConnectionDuration = 250 * time.Millisecond
 )
 
 // StartConnectionRace returns further nodes to connect to, once for each call. The owner calls it for an attempt that has had
@@ -48,8 +46,8 @@ func (c *Call) RecordConnection(index int, node string, now time.Duration) {
 		moved.node, moved.isScored, moved.startedAt = node, false, moved.startedAt+ConnectionRaceDelay
 		c.selector.RecordSpare(node)
 	}
-	if now-c.attempts[index].startedAt >= slowConnectionDuration {
-		c.lateContactCount++
+	if now-c.attempts[index].startedAt >= slowRoundTrip {
+		c.queueScore += slowConnectionScore
 	}
 	if c.round == 0 {
 		c.RestartRound(now)

@@ -28,7 +28,8 @@ const (
 	maxIdleCount                    = 2
 )
 
-// These constants mirror those of the coordinator.
+// These constants describe a read limit with a target of 208 ms. The coordinator's target exceeds what this model's queues can
+// hold (journal/clients-in-a-congestion.md).
 const (
 	maxHedgeQueueDelay   = 10 * millisecond
 	minReadLimit         = 3

@@ -61,10 +61,10 @@ func (s *Selector) RecordLateAnswer(node string, class *Class, sentAt, now time.
 	s.RecordLateContact(node, class, now)
 }
 
-// RecordLateContact counts any other response, or a new connection, after the end of its call. While no node answers in time,
-// the client keeps those to which it has a connection. It would otherwise add a handshake to every attempt in a congestion.
+// RecordLateContact counts any other response, or a new connection, after the end of its call. The client keeps node as a spare,
+// or it would add a handshake to every attempt in a congestion. It leaves a node that is late again and again, if others answer.
 func (s *Selector) RecordLateContact(node string, class *Class, now time.Duration) {
-	if class.throttle.lastContactAt = now; class.hasUnansweredCall {
+	if class.throttle.lastContactAt = now; class.hasUnansweredCall || !s.suspicion.IsConfirmed(node, now) {
 		s.RecordSpare(node)
 	}
 }
@@ -72,7 +72,10 @@ func (s *Selector) RecordLateContact(node string, class *Class, now time.Duratio
 // RecordDecline counts an early hedge that its node has declined. That is no failure, of the call or of the node.
 func (c *Call) RecordDecline(index int, now time.Duration) {
 	c.attempts[index].isScored, c.attempts[index].isDeclined, c.class.throttle.lastContactAt = true, true, now
-	c.declineCount++
+	if c.declineCount++; now-c.attempts[index].startedAt >= slowRoundTrip {
+		c.queueScore += slowDeclineScore
+	}
+	c.selector.RecordSpare(c.attempts[index].node)
 	c.startBackoff(now)
 }
 
@@ -96,7 +99,7 @@ func (c *Call) recordRefusal(index int, now, retryAfter time.Duration, isCluster
 	c.class.busyUntil[refused.node], c.class.throttle.lastContactAt = now+retryAfter, now
 	c.selector.recordRefusal(refused.node, refused.startedAt, isClusterOverloaded)
 	if now-refused.startedAt >= c.firstDelay {
-		c.lateContactCount++
+		c.queueScore += lateRefusalScore
 	}
 	if c.failureCount > 1 {
 		c.startBackoff(now)

@@ -72,10 +72,15 @@ func (s *Selector) RecordLoss(node string, sentAt time.Duration) {
 // recordRefusal keeps node as the last spare. If every node refuses, a new one would only add a handshake to the overload.
 // A node that keeps refusing for its own sake is left, or a client without retries would never find another.
 func (s *Selector) recordRefusal(node string, sentAt time.Duration, isClusterOverloaded bool) {
-	isKept := s.isPreferred[node] && (isClusterOverloaded || !s.suspicion.IsConfirmed(node, sentAt))
-	if s.RecordLoss(node, sentAt); isKept && len(s.findZone(node).preferred) <= spareNodeCount {
+	isKept := isClusterOverloaded || !s.suspicion.IsConfirmed(node, sentAt)
+	if s.RecordLoss(node, sentAt); isKept && s.hasFewSpares(node) {
 		s.RecordSpare(node)
 	}
+}
+
+func (s *Selector) hasFewSpares(node string) bool {
+	home := s.findZone(node)
+	return home != nil && len(home.preferred) <= spareNodeCount
 }
 
 func (s *Selector) recordAnswer(node string, now time.Duration) {

@@ -1,12 +1,9 @@
 package hedging
 
 import (
-	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 func TestClientReturnsToTheNearZoneAfterOneSlowProbe(t *testing.T) {
@@ -23,9 +20,7 @@ func TestClientReturnsToTheNearZoneAfterOneSlowProbe(t *testing.T) {
 			selector.RecordRoundTrip(node, roundTrips[node], now)
 		}
 	}
-	var violation error
 	if selector.selectFirstNode(time.Minute) != nearNode {
-		violation = errors.New("a minute later, first attempts still go to the far zone")
+		t.Error("a minute later, first attempts still go to the far zone")
 	}
-	knownbug.ExpectFailure(t, "bug-one-probe-hides-near-zone", violation)
 }

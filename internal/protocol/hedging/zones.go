@@ -18,7 +18,8 @@ const (
 	nearMargin       = 10 * time.Millisecond
 	// A zone is down after maxZoneLossCount losses with no answer in between. It then ranks as if a call had tried it that often.
 	maxZoneLossCount = 3
-	// A zone is probed again after zoneProbeInterval, or after zoneRetryInterval if it is down or the probe was lost.
+	// A zone is probed again after zoneProbeInterval, or after zoneRetryInterval if it is down, the probe was lost, or its
+	// only sample may exclude it from the near zones.
 	zoneProbeInterval, zoneRetryInterval = 5 * time.Minute, 10 * time.Second
 )
 
@@ -26,10 +27,10 @@ type zone struct {
 	nodes []string
 	// preferred holds nodes that were drawn at random and have not been late since. First attempts share its first elements.
 	preferred []string
-	// roundTrip is zero until a probe has measured it.
-	roundTrip, nextProbeAt time.Duration
-	lossCount              int
-	isNear                 bool
+	// roundTrip is the lesser of the last two samples, because a retransmission may have delayed one. It is zero before the first.
+	roundTrip, lastSample, nextProbeAt time.Duration
+	lossCount                          int
+	isNear                             bool
 }
 
 func (z *zone) isDown() bool { return z.lossCount >= maxZoneLossCount }
@@ -62,7 +63,12 @@ func (s *Selector) StartZoneProbe(class *Class, now time.Duration) (node string,
 // RecordRoundTrip counts an answered probe. The owner passes the node of any other to RecordLoss.
 func (s *Selector) RecordRoundTrip(node string, roundTrip, now time.Duration) {
 	if probed := s.findZone(node); probed != nil {
-		probed.roundTrip, probed.nextProbeAt, probed.lossCount = max(roundTrip, time.Millisecond), now+zoneProbeInterval, 0
+		sample, interval := max(roundTrip, time.Millisecond), zoneProbeInterval
+		if probed.lastSample == 0 && sample > nearMargin {
+			interval = zoneRetryInterval
+		}
+		probed.roundTrip, probed.lastSample = min(sample, cmp.Or(probed.lastSample, sample)), sample
+		probed.nextProbeAt, probed.lossCount = now+interval, 0
 		s.updateNearZones()
 	}
 }

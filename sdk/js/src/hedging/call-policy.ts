@@ -10,7 +10,10 @@ export const SPARE_DELAY_MS = 150;
 const MAX_IMMEDIATE_RETRIES = 3;
 const LAST_EARLY_ROUND = 2;
 const FIRST_WIDE_ROUND = 4;
-const MAX_LATE_REFUSAL_COUNT = 3;
+/** From this score on, a round has one attempt. Each sign of a queue scores by how rarely an attack causes it. */
+const MAX_QUEUE_SCORE = 3;
+const QUEUE_SCORES = { slowAnswers: 1, lateRefusal: 1, slowDecline: 2 };
+const SLOW_ROUND_TRIP_MS = 250;
 const FREE_INTERVAL_GROWTH = 2.5;
 const FREE_RETRY_INTERVAL_MS = 1000;
 const MIN_LATENESS_MS = 20;
@@ -39,7 +42,7 @@ export class CallPolicy {
   private extendedUntil = 0;
   private failureCount = 0;
   private declineCount = 0;
-  private lateRefusalCount = 0;
+  private queueScore: number;
   /** Lets the current round at most double the attempts that no node has declined. */
   private attemptLimit = 0;
   /** The shard that the last error has named, or zero. It is undefined before an error. */
@@ -64,6 +67,7 @@ export class CallPolicy {
     this.roundStartedAt = this.wakeAt = createdAt;
     this.firstDelay =
       createdAt < trafficClass.backoffUntil ? trafficClass.schedule.maxDelay : trafficClass.getHedgeDelay();
+    this.queueScore = createdAt < trafficClass.slowUntil ? QUEUE_SCORES.slowAnswers : 0;
     this.maxDelay = trafficClass.schedule.maxDelay;
     this.uploads = new Uploads(trafficClass.uplink, this.attempts, bodySize, this.firstDelay, this.maxDelay);
   }
@@ -172,6 +176,10 @@ export class CallPolicy {
   recordDecline(hedge: PlannedAttempt, now: number): void {
     [hedge.isScored, hedge.isDeclined, this.trafficClass.throttle.lastContactAt] = [true, true, now];
     this.declineCount++;
+    if (now - hedge.startedAt >= SLOW_ROUND_TRIP_MS) {
+      this.queueScore += QUEUE_SCORES.slowDecline;
+    }
+    this.selector.recordSpare(hedge.node);
     this.startBackoff(now);
   }
 
@@ -190,7 +198,7 @@ export class CallPolicy {
     this.trafficClass.throttle.lastContactAt = now;
     this.selector.recordRefusal(failure.node, failure.startedAt, isClusterOverloaded);
     if (now - failure.startedAt >= this.firstDelay) {
-      this.lateRefusalCount++;
+      this.queueScore += QUEUE_SCORES.lateRefusal;
     }
     if (this.failureCount > 1) {
       this.startBackoff(now);
@@ -307,8 +315,8 @@ export class CallPolicy {
   }
 
   private isBehindSchedule(): boolean {
-    if (this.lateRefusalCount >= MAX_LATE_REFUSAL_COUNT) {
-      return this.getLastStart() < this.roundStartedAt;
+    if (this.queueScore >= MAX_QUEUE_SCORE && this.getLastStart() >= this.roundStartedAt) {
+      return false;
     }
     const totals = this.trafficClass.schedule.attemptTotals;
     const total = Math.min(totals[Math.min(this.round, totals.length - 1)]!, this.attemptLimit);

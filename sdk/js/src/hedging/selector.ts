@@ -96,11 +96,12 @@ export class Selector {
     }
   }
 
-  /** Returns whether `node` was preferred. */
-  removePreferred(node: string): boolean {
+  removePreferred(node: string): void {
     const preferred = this.zones.findZone(node)?.preferred ?? [];
     const index = preferred.indexOf(node);
-    return index >= 0 && preferred.splice(index, 1).length > 0;
+    if (index >= 0) {
+      preferred.splice(index, 1);
+    }
   }
 
   recordLoss(node: string, sentAt: number): void {
@@ -111,9 +112,9 @@ export class Selector {
 
   /** Keeps `node` as the last spare, unless it keeps refusing for its own sake. A new node would cost a handshake. */
   recordRefusal(node: string, sentAt: number, isClusterOverloaded: boolean): void {
-    const isKept = this.removePreferred(node) && (isClusterOverloaded || !this.suspicion.isConfirmed(node, sentAt));
+    const isKept = isClusterOverloaded || !this.suspicion.isConfirmed(node, sentAt);
     this.recordLoss(node, sentAt);
-    if (isKept && this.zones.findZone(node)!.preferred.length <= SPARE_NODE_COUNT) {
+    if (isKept && (this.zones.findZone(node)?.preferred.length ?? 0) <= SPARE_NODE_COUNT) {
       this.recordSpare(node);
     }
   }
@@ -142,10 +143,10 @@ export class Selector {
     this.recordLateContact(node, trafficClass, now);
   }
 
-  /** Counts any other late response. While no node answers in time, the client keeps those with a connection. */
+  /** Counts any other late response. The client keeps its connection, unless `node` is often late and others answer. */
   recordLateContact(node: string, trafficClass: TrafficClass, now: number): void {
     trafficClass.throttle.lastContactAt = now;
-    if (trafficClass.hasUnansweredCall) {
+    if (trafficClass.hasUnansweredCall || !this.suspicion.isConfirmed(node, now)) {
       this.recordSpare(node);
     }
   }

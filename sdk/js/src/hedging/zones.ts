@@ -9,8 +9,9 @@ export interface Zone {
   readonly nodes: readonly string[];
   /** Nodes that were drawn at random and have not been late since. First attempts share the first ones. */
   readonly preferred: string[];
-  /** Zero until a probe has measured it. */
+  /** The lesser of the last two samples, because a retransmission may have delayed one. Zero before the first. */
   roundTrip: number;
+  lastSample?: number;
   nextProbeAt: number;
   lossCount: number;
 }
@@ -54,7 +55,11 @@ export class Zones {
   recordRoundTrip(node: string, roundTrip: number, now: number): void {
     const probed = this.findZone(node);
     if (probed) {
-      [probed.roundTrip, probed.nextProbeAt, probed.lossCount] = [Math.max(roundTrip, 1), now + PROBE_INTERVAL_MS, 0];
+      const sample = Math.max(roundTrip, 1);
+      const interval =
+        probed.lastSample === undefined && sample > NEAR_MARGIN_MS ? RETRY_INTERVAL_MS : PROBE_INTERVAL_MS;
+      [probed.roundTrip, probed.lastSample] = [Math.min(sample, probed.lastSample ?? sample), sample];
+      [probed.nextProbeAt, probed.lossCount] = [now + interval, 0];
       this.updateNearZones();
     }
   }

@@ -1,0 +1,77 @@
+# Clients in a congestion
+
+## Problem
+
+In [the storm at 4,096 nodes](full-scale.md), a generator's new connections rose from 330 to 2,000 a second, and warm readers missed six times as often as cold ones, all by timeout.
+The report could not say why. It now [counts attempts, dials and the client's rules over time](../docs/lab.md#tables-over-time).
+
+## The harness hid the cost of a move
+
+Apps shared a pool with 2 idle connections for each node. So an app that left its node usually found a connection at the next, and one that stayed sometimes lost its own.
+Now every dial of an app opens a real connection, and as many stay open as the apps hold, up to 12,288. Only beyond that do they share them. That is stricter:
+in the simulator, the onset of a storm opens 4 to 6 connections for each read, against about 2 with shared pools, although the client and the nodes had changed in between.
+
+`network.links` gives groups of real nodes one packet queue. With 64 nodes and the old pool, links that were 35% full missed no read, at a median of 71 ms. With the new pool and at about 45%,
+the first rotation started a storm that lasted. It had the signature of the full-size run: 5 dials for each read at the onset, and then warm readers that missed more than cold ones.
+
+## Why history hurt
+
+| Cause | Since then |
+|---|---|
+| A declined hedge suspended all early hedges for 5 s. The round at 800 ms then made up for them with three retries at once, which no node may decline. | The next calls hedge at 400 ms. A round at most doubles the attempts that were not declined. |
+| The hedge delay is at most 400 ms, so every slower read was hedged. | No early hedge starts while the last two answers average more. |
+| An answer after the hedge delay counted against its node although it won. Clients left working nodes for new ones, a tenth of which were blocked. | A winner becomes the first node, and a node that responds late stays a spare. |
+| An attempt was cancelled after 2 s, with its connection. | It has 4 s in Go. |
+| A client without retries kept four nodes that all refused. | It leaves a node that keeps refusing, unless that reports an overload of the cluster. |
+| After two timeouts, the throttle may start a read at 1.6 s, too late for an answer that takes over 400 ms. That timeout prolongs the throttle. | **Open.** See below. |
+
+Besides, a call that sees a queue makes one attempt a round: after a TCP handshake of 250 ms, or a decline that slow and one more sign. That needs no history, so it also covers new readers.
+They are 5% of the reads, and made a third of the dials in the storm.
+
+## The model
+
+`tunnel-recovery` in the hedging model has 1,750 apps with their own connections behind one link with a queue of 300 ms. The link loses 80% of its rate for 5 s.
+These are the misses 5, 10 and 15 s after that, with one seed and a link that is 30% full. The rows were measured as the design changed, so each names what it is compared with.
+
+| Variant | Misses |
+|---|---|
+| Before | 96; 88; 76% |
+| Doubling rounds, late responses, winners' losses, 4 s, and three slow handshakes | 76; 55; 59% |
+| And the winner goes first | 76; 42; 40% |
+| And slow answers suspend the hedges | 63; 20; 0% |
+| A variant of that row | 65; 18; 0% |
+| The variant without keeping the nodes that respond late | 92; 58; 4% |
+| Without the sign of slow handshakes | 70; 49; 26% |
+| Without cancelling a winner's loss | 68; 28; 1% |
+| Without the limit of doubling | 69; 27; 0% |
+| **Chosen:** timeouts do not count as slow answers, and one slow handshake suffices | 79; 24; 0% |
+
+No variant kept the first 5 s from missing over 90%, with 8 to 10 dials for each read. A link that is 40% full did not recover in 15 s with any variant that I ran there.
+
+## The simulator
+
+128 real nodes on pausing hosts get three times their reads for 5 s. These are the misses of about 23,000 reads from 10 and from 15 s after that, with one seed for each packet rate.
+
+| Client | 1,800 packets a second | 1,900 |
+|---|---|---|
+| The first five rows of causes fixed | 8,036; 8,299 | 52; 0 |
+| And every node that refuses or declines stays a spare | 7,826; 8,711 | 58; 0 |
+| And one slow handshake or decline narrows the rounds | 741; 3 | 3; 0 |
+| A bound: always one attempt a round, and one immediate retry | 139; 0 | 0; 0 |
+
+The chosen client needs one more sign after a slow decline than the third row, because a flooded node's retransmission looks the same. At 1,600, even the last row tips without a surge, and does not recover.
+
+## What failed
+
+- **Permits for late answers,** so that a withheld read ends the throttle. `slow-link-recovery` then collapsed on 2 to 6 of 6 seeds. A probe at 1.2 s instead of 1.6 s was in a variant that collapsed on 3 of 3.
+  Shortening the wait by the client's own latency changed nothing in the tunnel. So a throttled reader can still do worse than a new one: that is how a shared link drains.
+- **Timeouts as slow answers.** They drain the tunnel faster, and `slow-link-recovery` collapsed on 4 of 8 seeds.
+- **Racing only a call's first connection** saved a dial for each read at the onset, and `step-1s` missed 4 reads.
+- **No effect of a decline on later calls** raised the misses of a flood at 65% from 37 to 41%.
+- **Rounds of 2 and 4 attempts** instead of 4 and 8 gained little, and a read would reach only 10 nodes.
+- **Wrong guess: that the clients alone sustain the storm.** With the nodes of the full-size run, six variants of the client all collapsed at the same packet rate of the simulator.
+
+`refusing-45` passes by its seed: 8 of 12 seeds missed up to 30 of 40,000 reads before, and 4 of 12 up to 7 after the fifth fix. It has 45% of the nodes refusing, which no promise covers.
+
+The model's nodes still have a read limit of 208 ms. With the coordinator's 700 ms, `slow-reads` misses 2 reads instead of 19%, but its queues drop at 100 ms, so the limit never acts:
+a flood at 65% misses 69% instead of 35%, and phones 47% instead of 1%. Whether real nodes behind such short queues do that is not known.
