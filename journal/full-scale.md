@@ -154,3 +154,21 @@ Neither 512 nor 1,024 real nodes showed the storm, and one machine cannot run mo
 2. Do the changes that end the storm in the simulator end it on real machines, at the block's onset and after the kill of a machine?
 
 Both showed within the first minute of their fault. So a run can be a third as long as `full-scale.yaml`, with a quarter of its keys and no flood machines, at under half of the cost.
+
+### `119ea528`: no storm, and invalid
+
+4,096 nodes and 50 million keys at the full rates, seed 611, on 198 six-core machines with 38 generators. 409 nodes were blocked for 100 s while 2% crashed, and one machine's nodes were killed. It used 284 core-hours.
+The hosts took 6.2% of the median machine, and up to 60% of single ones. Nine generators lagged by over 50 ms, one by 3.1 s, so the run is invalid.
+
+| | `9634a063`, 200 million keys, steal 10.1% | `119ea528` |
+|---|---|---|
+| Missed reads | 39.6 of 103.9 million | 56,307 of 28.2 million, all but 236 at four stalled generators |
+| At the 29 generators on schedule | None was | 184 of 21.5 million |
+| Safety violations | 0 | 0 in 30.1 million operations |
+| Median read | 85 ms before the attack | 46 ms in the whole run |
+| Peer read requests a read, before and during the attack | 4.7; 6.9 | 3.2; 3.3 |
+| Datagrams sent for a read | About 19.5; 26.5, as half of the packets in and out | 11.1; 12.3 |
+| CPU a read during the attack | 3,232 µs | 1,761 µs |
+| A3; A4; A6; A7; memory | 13.7; 87.8%; 245 KB/s; never; 246 MiB | 2.65; 99.97%; 239 KB/s; 0.4 s; 219 MiB |
+
+The runs differ in their keys, length and hosts too, so the table does not give the gain of the changes alone.
