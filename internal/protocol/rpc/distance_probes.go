@@ -129,7 +129,7 @@ func (e *Endpoint) selectProbedPeers() (peers []wire.NodeID, hasLaterWork bool) 
 
 func (e *Endpoint) setProbedRoster(nodes []wire.Node) {
 	p, r := &e.prober, &e.RoundTrip
-	r.roster, r.isSummaryOutdated = nodes, true
+	r.roster, r.isSummaryOutdated, r.minDistances = nodes, true, r.minDistances[:0]
 	if len(nodes) > 1 {
 		p.scanIndex, p.stride = e.Random.IntN(len(nodes)), 1+e.Random.IntN(len(nodes))
 		for !isCoprime(p.stride, len(nodes)) {

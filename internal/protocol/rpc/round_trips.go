@@ -39,6 +39,9 @@ type RoundTrips struct {
 	// nearDistance is that of IsNear. It and siteCount are updated with the summaries.
 	nearDistance time.Duration
 	siteCount    int
+	// minDistances caches GetMinDistance by node ID, because each read needs that of every member. It is empty from a
+	// change of roster or of zones until the next update of the summaries.
+	minDistances []time.Duration
 }
 
 // distanceSummary describes the distances of a set of measured peers.
@@ -119,6 +122,9 @@ func (r *RoundTrips) GetMinDistance(peer wire.NodeID) time.Duration {
 	if !r.HasDistantPeer() {
 		return 0
 	}
+	if int(peer) < len(r.minDistances) {
+		return r.minDistances[peer]
+	}
 	if state := r.peers[peer]; state.hasDistance() {
 		return state.distance
 	}
@@ -130,12 +136,19 @@ func (r *RoundTrips) GetNthDistance(nodes []wire.NodeID, count int) time.Duratio
 	if !r.HasDistantPeer() || len(nodes) == 0 {
 		return 0
 	}
-	distances := make([]time.Duration, len(nodes))
-	for index, node := range nodes {
-		distances[index] = r.GetMinDistance(node)
+	// In one data center, few peers have a distance.
+	distances := make([]time.Duration, 0, 64)
+	for _, node := range nodes {
+		if distance := r.GetMinDistance(node); distance > 0 {
+			distances = append(distances, distance)
+		}
+	}
+	index := min(count, len(nodes)) - 1 - (len(nodes) - len(distances))
+	if index < 0 {
+		return 0
 	}
 	slices.Sort(distances)
-	return distances[min(count, len(nodes))-1]
+	return distances[index]
 }
 
 // IsWithin reports that peer is at distance, apart from jitter, or nearer.
@@ -155,7 +168,7 @@ func (r *RoundTrips) MoveNearFirst(nodes []wire.NodeID) (nearCount int) {
 	if !r.HasDistantPeer() {
 		return len(nodes)
 	}
-	distance, others := r.getNearDistance(nodes), make([]wire.NodeID, 0, len(nodes))
+	distance, others := r.getNearDistance(nodes), []wire.NodeID(nil)
 	for _, node := range nodes {
 		if r.IsWithin(node, distance) {
 			nodes[nearCount] = node
@@ -248,6 +261,9 @@ func (r *RoundTrips) isQueueingCommon() bool {
 }
 
 func (r *RoundTrips) recordChange(peer wire.NodeID, previous peerDistance, state *peerDistance) {
+	if state.isMeasured && int(peer) < len(r.minDistances) {
+		r.minDistances[peer] = state.distance
+	}
 	if previous.isMeasured == state.isMeasured && isSameDistance(previous.distance, state.distance) {
 		return
 	}
@@ -257,6 +273,7 @@ func (r *RoundTrips) recordChange(peer wire.NodeID, previous peerDistance, state
 	zone := r.getZone(peer)
 	if _, isKnown := r.zones[zone]; !isKnown {
 		r.zones[zone] = distanceSummary{minimum: state.distance, upperQuartile: state.distance, maximum: state.distance}
+		r.minDistances = r.minDistances[:0]
 	}
 	r.cluster.maximum = max(r.cluster.maximum, state.distance)
 	r.isSummaryOutdated = r.HasDistantPeer()
@@ -271,24 +288,39 @@ func (r *RoundTrips) updateSummaries(now time.Duration) {
 	}
 	r.nextSummaryAt = now + time.Duration(r.measuredCount)*intervalPerMeasuredPeer
 	r.summarizedSiteLimit = r.jitter.getSiteLimit(0)
+	const unmeasured = -1
 	var all []time.Duration
 	byZone := map[string][]time.Duration{}
+	if r.minDistances = r.minDistances[:0]; r.HasDistantPeer() && len(r.roster) > 0 {
+		r.minDistances = append(r.minDistances, make([]time.Duration, int(r.roster[len(r.roster)-1].ID)+1)...)
+	}
 	for index := range r.roster {
-		node := &r.roster[index]
-		if state := r.peers[node.ID]; state.hasDistance() && node.ID != r.self {
-			all, byZone[node.Zone] = append(all, state.distance), append(byZone[node.Zone], state.distance)
+		node, distance := &r.roster[index], time.Duration(unmeasured)
+		if state := r.peers[node.ID]; state.hasDistance() {
+			if distance = state.distance; node.ID != r.self {
+				all, byZone[node.Zone] = append(all, distance), append(byZone[node.Zone], distance)
+			}
+		}
+		if len(r.minDistances) > 0 {
+			r.minDistances[node.ID] = distance
 		}
 	}
 	clear(r.zones)
 	for zone, distances := range byZone {
 		r.zones[zone] = r.summarizeDistances(distances)
 	}
+	for index := range r.roster {
+		if node := &r.roster[index]; len(r.minDistances) > 0 && r.minDistances[node.ID] == unmeasured {
+			r.minDistances[node.ID] = r.zones[node.Zone].minimum
+		}
+	}
 	if r.cluster, r.isSummaryOutdated = (distanceSummary{}), false; len(all) > 0 {
 		r.cluster = r.summarizeDistances(all)
 	}
 	if r.nearDistance, r.siteCount = 0, 1; r.HasDistantPeer() {
 		nodes := wire.ListNodeIDs(r.roster)
-		nearCount := r.MoveNearFirst(nodes)
-		r.nearDistance, r.siteCount = r.getNearDistance(nodes), (len(nodes)+nearCount/2)/nearCount
+		r.nearDistance = r.getNearDistance(nodes)
+		nearCount := len(slices.DeleteFunc(nodes, func(node wire.NodeID) bool { return !r.IsNear(node) }))
+		r.siteCount = (len(r.roster) + nearCount/2) / nearCount
 	}
 }

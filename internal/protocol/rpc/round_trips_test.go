@@ -22,7 +22,7 @@ type siteNetwork struct {
 }
 
 // newSiteNetwork puts node i at site i mod siteCount, and in zone i mod zoneCount.
-func newSiteNetwork(t *testing.T, nodeCount, siteCount, zoneCount int) *siteNetwork {
+func newSiteNetwork(t testing.TB, nodeCount, siteCount, zoneCount int) *siteNetwork {
 	n, roster := &siteNetwork{World: simenv.NewWorld(1, nil)}, make([]wire.Node, nodeCount)
 	n.Network.RoundTrips = [][]time.Duration{slices.Clone(siteDistances), {siteDistances[1]}, {siteDistances[2]}}
 	n.Network.Filter = func(sent simenv.Message) simenv.Verdict {
@@ -228,4 +228,33 @@ func TestJitterHidesOnlyTheSitesThatAreWithinIt(t *testing.T) {
 	n.Network.Conditions = normal
 	n.runWithRequests(5 * time.Second)
 	n.requireSiteDistances(t)
+}
+
+// startJitteryNetwork returns 4,096 nodes of one site, some of which seem to have a distance.
+func startJitteryNetwork(t testing.TB) *siteNetwork {
+	n := newSiteNetwork(t, 4096, 1, 1)
+	n.Network.Conditions.Latency.Max = 15 * time.Millisecond
+	n.runWithRequests(5 * time.Minute)
+	if !n.client.RoundTrip.HasDistantPeer() {
+		t.Fatal("no peer has a distance")
+	}
+	return n
+}
+
+func BenchmarkMoveNearFirst(b *testing.B) {
+	n, members := startJitteryNetwork(b), make([]wire.NodeID, 37)
+	for b.Loop() {
+		for index := range members {
+			members[index] = n.peers[n.Random.IntN(len(n.peers))]
+		}
+		n.client.RoundTrip.MoveNearFirst(members)
+	}
+}
+
+func BenchmarkUpdateSummaries(b *testing.B) {
+	roundTrip := &startJitteryNetwork(b).client.RoundTrip
+	for b.Loop() {
+		roundTrip.isSummaryOutdated = true
+		roundTrip.updateSummaries(roundTrip.nextSummaryAt)
+	}
 }
