@@ -158,4 +158,4 @@ Nothing was built, because no simple change is left. The figures are calculated.
 | Count the 16 copies of each value as write traffic | 82 KB/s less on paper, and not one byte less on a link. |
 | An epoch of 120 s | About 430 KB/s, which misses too. |
 
-A new run of the uniform case gave 519 KB/s: 207 for rotation and 300 for flushes. That is 4.2 Mbit/s, and the writes' own appends bring a node about 230 KB/s at that rate. More nodes are the remedy that exists: 16,384 meet the gate with five times the keys.
+A new run of the uniform case gave 519 KB/s: 207 for rotation and 300 for flushes. That is 4.2 Mbit/s, and the writes' own appends bring a node about 230 KB/s at that rate. With the change feed, it is 535 KB/s, and 230 at the normal rate. More nodes are the remedy that exists: 16,384 meet the gate with five times the keys.

@@ -85,6 +85,31 @@ The peak of 246 MiB was the runtime's soft limit of 216, and 30 for the harness'
 and five times their writes had up to 91 MiB live, and 206 resident. So the peak says little about the margin. The harness's nodes now log their live heap and its largest allocation sites from 102 MiB on.
 Sessions with all peers take 5.4 MB.
 
+## The real counts
+
+`119ea528` has these changes and those against the retry storm. It ran on 4,096 nodes with 50 million keys, and was invalid because 9 generators stalled.
+Its hosts took 6% of the time instead of 14 to 18, and its states were smaller, so the whole difference from 19.5 is not due to the changes.
+
+| Datagrams a read | Baseline | Block, with crashes | At 200 million keys (calculated) |
+|---|---|---|---|
+| The read and its reply | 2.58 | 2.76 | |
+| Barriers | 2.27 | 2.42 | |
+| Lookups, values and pages | 2.24 | 2.43 | |
+| Appends, proposals and their replies | 1.58 | 1.62 | |
+| Rotation | 0.81 | 1.03 | 0.7 more |
+| Copies and deletions | 0.89 | 1.06 | 0.8 more |
+| Hellos, offers and returned datagrams | 0.22 | 0.26 | |
+| Pings and their replies | 0.18 | 0.24 | |
+| All, with the smaller kinds | 11.07 | 12.25 | About 14 |
+
+A read cost 1,615 and 1,761 µs. Every machine was ready after at most 19.4 s, and the median one after 12.3, with a quarter of the data. No live heap reached 102 MiB, and the peak was 219 MiB resident.
+
+Barriers are the only row well above the budget: 5.2 in each slot, of 26 requests each, against 3 of 22. Late readers and hedges probably start the others, and a member that has hedged once [asks more spares](probing.md).
+Appends are one datagram of each value for each member, and rotation is the size of the state, so neither falls without [another design](maintenance-bytes.md#what-would-meet-the-gate).
+
+The one profiled node spent 13% of its time on distances, because some peer always seems to have one, and each read then looked up those of 37 members. A table by node ID took
+`BenchmarkMoveNearFirst` from 5.3 to 6.2 µs down to 0.6 to 0.7, and `BenchmarkUpdateSummaries` from 1.1 to 0.5 ms.
+
 ## Not adopted
 
 | Option | Gain, datagrams a read | Why not |
@@ -92,6 +117,7 @@ Sessions with all peers take 5.4 MB.
 | Fetch a page after 5 lookups, not 3 | 0.10 in the model. The same after 8, and with no fetch of a page 0.05. | The relays of a hot shard fetch every page anyway, and would send its holders two more lookups for each. |
 | Fragments of 1,405 bytes, not 1,277 | 0.3 (calculated) | An accept packet or a returned offer would not hold one, and paths with an MTU of 1,450 would split most of them. |
 | A page's holder forwards the read to the value's | 0.4 (calculated) | The member could not tell which of the two is blocked. |
+| Pause the periodic relocation during a congestion | Up to 1 (calculated) | A cluster whose data has one age has no slack in its period, so the exposure age would exceed it. A rule that computes the slack was not built. |
 | Store cold values before their commit, not in the log | 0.6 (calculated) | 16 syncs in each write's latency, and [a coordinator learns too late that a key is hot](fresh-values.md#a-hot-key). |
 
 Wrong guesses: that handshakes explain the cost before the attack, although nearly all pairs had a session by then; and that the 10 ms after which a fragment is requested again cause many duplicates.
