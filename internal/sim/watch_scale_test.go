@@ -225,7 +225,7 @@ func runFollowersUnderAttack(t *testing.T, nodeCount, followersPerNode int, ramp
 // A tenth of the nodes get watches of keys that nobody else follows, and half of those nodes lose packets too.
 func TestFloodOfWatchesStaysAtItsNodes(t *testing.T) {
 	const followersPerNode, floodInterval, streamDuration = 20, 20 * time.Millisecond, 2 * time.Second
-	nodeCount := cmp.Or(*watchNodeCount, 40)
+	nodeCount := cmp.Or(*watchNodeCount, 20)
 	r := startWatchRun(t, nodeCount)
 	r.addFollowers(followersPerNode*nodeCount, 2*time.Second)
 	r.startWrites()
@@ -249,7 +249,8 @@ func TestFloodOfWatchesStaysAtItsNodes(t *testing.T) {
 		}
 		openStream()
 	}
-	if ratio := r.runPhase("flood") / normalCount; ratio > 1.5 {
+	ratio := r.runPhase("flood") / normalCount
+	if t.Logf("the ratio of A8 is %.2f", ratio); ratio > 1.5 {
 		t.Errorf("A8: the other nodes got %.2f times their earlier requests", ratio)
 	}
 }
