@@ -20,7 +20,7 @@ const (
 	nodesPerRelay = 16
 	// ticksPerTurn is the number of polls for which a node stays a relay. The first poll of a turn may go to a blocked
 	// node, and a longer turn would load single nodes more.
-	ticksPerTurn = 8
+	ticksPerTurn = 4
 	// maxRelayDrawCount draws almost certainly include a near node.
 	maxRelayDrawCount = 64
 )
