@@ -7,6 +7,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
+// MaxProofAge is how long after its time a WatchProof may be sent. It leaves half a second of the promised 3 s for the way to the follower.
+const MaxProofAge = 2500 * time.Millisecond
+
 // ErrMaxWatchAge ends a watch that has lasted long enough for the follower's clock to drift from the node's.
 var ErrMaxWatchAge = errors.New("the watch has reached its maximum age")
 
@@ -55,8 +58,6 @@ type KeyState struct {
 type WatchProof struct {
 	// AsOf counts from the start of the watch.
 	AsOf time.Duration
-	// Lifetime is how long from now the proof may still be sent.
-	Lifetime time.Duration
 	// Resume is valid only during the call.
 	Resume []byte
 }

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// maxProofAge leaves half a second of the promised 3 s for the way to the follower.
-	maxProofAge = 2500 * time.Millisecond
 	// A follower gets a proof after heartbeatInterval, and with a change after minProofInterval. A watch ends if it has none for maxSilence.
 	heartbeatInterval = 1500 * time.Millisecond
 	minProofInterval  = 500 * time.Millisecond
@@ -198,13 +196,13 @@ func (t *followerTable) refreshFollower(f *follower, now time.Duration, isProofD
 			oldestAt, staleShard = at, key.shard.id
 		}
 	}
-	if oldestAt < f.startedAt || now-oldestAt >= maxProofAge {
+	if oldestAt < f.startedAt || now-oldestAt >= api.MaxProofAge {
 		return staleShard
 	}
 	if isProofDue {
 		f.provenAt, f.hasProof = now, true
 		t.heartbeats.MoveToBack(f.element)
-		f.sink.HandleCurrent(api.WatchProof{AsOf: oldestAt - f.startedAt, Lifetime: oldestAt + maxProofAge - now, Resume: t.resume.encodeClaims(f.subscriptions)})
+		f.sink.HandleCurrent(api.WatchProof{AsOf: oldestAt - f.startedAt, Resume: t.resume.encodeClaims(f.subscriptions)})
 	}
 	return 0
 }

@@ -79,7 +79,7 @@ func (p *poller) scheduleTick(bundle bundleIndex) {
 
 func (p *poller) runTick(bundle bundleIndex) {
 	now, state := p.endpoint.Clock.Now(), &p.bundles[bundle]
-	p.polls = slices.DeleteFunc(p.polls, func(sent *poll) bool { return now-sent.sentAt > maxProofAge })
+	p.polls = slices.DeleteFunc(p.polls, func(sent *poll) bool { return now-sent.sentAt > api.MaxProofAge })
 	shards := p.listShards(p.selector.getShardRange(bundle))
 	if len(shards) == 0 {
 		*state = polledBundle{}

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -32,7 +33,7 @@ func (handler *Handler) serveWatch(request *listener.Request, query []byte) list
 	// A timeout would leave a follower without an owner.
 	_, err := api.Call(handler.node.Lifetime, handler.node.Backend, func(operations api.Operations, done func(struct{}, error)) {
 		var err error
-		watch.Client = origin.GetAPIOrigin().Client
+		watch.Client, stream.startedAt = origin.GetAPIOrigin().Client, time.Now()
 		stream.stop, err = operations.Watch(watch)
 		done(struct{}{}, err)
 	})

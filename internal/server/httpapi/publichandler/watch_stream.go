@@ -90,8 +90,9 @@ func (event *changeEvent) removeSender(budget *eventBudget) {
 type watchStream struct {
 	handler    *Handler
 	connection *listener.Connection
-	// stop belongs to the event loop.
-	stop func()
+	// stop and startedAt belong to the event loop. The watch starts no earlier than startedAt.
+	stop      func()
+	startedAt time.Time
 
 	// The mutex is never held during an encoding or a write, so the event loop does not wait for those.
 	mutex sync.Mutex
@@ -132,7 +133,7 @@ func (s *watchStream) HandleCurrent(proof api.WatchProof) {
 	encoded := append(s.current[:0], "event: "+publicapi.WatchEventCurrent+"\ndata: {\"as_of_ms\":"...)
 	encoded = append(strconv.AppendInt(encoded, proof.AsOf.Milliseconds(), 10), `,"resume":"`...)
 	s.current = append(base64.RawURLEncoding.AppendEncode(encoded, proof.Resume), "\"}\n\n"...)
-	s.currentExpiresAt = time.Now().Add(proof.Lifetime)
+	s.currentExpiresAt = s.startedAt.Add(proof.AsOf + api.MaxProofAge)
 	s.unlockAndWake()
 }
 

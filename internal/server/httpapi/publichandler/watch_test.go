@@ -59,9 +59,9 @@ func (w *openWatch) sendChange(keyIndex int, version wire.Version, value string)
 	w.ConfigureBackend(func() { w.request.Follower.HandleChange(keyIndex, state) })
 }
 
-func (w *openWatch) sendProof(asOf, lifetime time.Duration) {
+func (w *openWatch) sendProof(asOf time.Duration) {
 	w.ConfigureBackend(func() {
-		w.request.Follower.HandleCurrent(api.WatchProof{AsOf: asOf, Lifetime: lifetime, Resume: []byte{0xfb, 0xff}})
+		w.request.Follower.HandleCurrent(api.WatchProof{AsOf: asOf, Resume: []byte{0xfb, 0xff}})
 	})
 }
 
@@ -143,14 +143,14 @@ func TestWatchSendsEvents(t *testing.T) {
 		w.expectEvent("change", `{"key":"a&b","status":200,"version":"9","value":"two\r\n\nevent: current\n"}`)
 		w.sendChange(1, 0, "")
 		w.expectEvent("change", `{"key_base64":"/w==","status":404,"problem":"urn:shiftkv:problem:not-found"}`)
-		w.sendProof(1999*time.Microsecond, time.Minute)
-		w.expectEvent("current", `{"as_of_ms":1,"resume":"-_8"}`)
+		w.sendProof(time.Minute + 1999*time.Microsecond)
+		w.expectEvent("current", `{"as_of_ms":60001,"resume":"-_8"}`)
 		for version, size := range []int{0, maxCopiedEventBytes - 100, maxCopiedEventBytes, 2 * listener.EventBufferSize, wire.MaxValueSize} {
 			value := strings.Repeat("v", size)
 			w.sendChange(2, wire.Version(version+1), value)
-			w.sendProof(time.Second, time.Minute)
+			w.sendProof(time.Minute)
 			w.expectEvent("change", fmt.Sprintf(`{"key":"c","status":200,"version":"%d","value":%q}`, version+1, value))
-			w.expectEvent("current", `{"as_of_ms":1000,"resume":"-_8"}`)
+			w.expectEvent("current", `{"as_of_ms":60000,"resume":"-_8"}`)
 		}
 		f.ConfigureBackend(func() { w.request.Follower.HandleEnd(api.ErrUnavailable, 2) })
 		w.expectEvent("end", `{"problem":"urn:shiftkv:problem:unavailable","shard":2}`)
@@ -183,7 +183,7 @@ func TestWatchStopsWhenTheFollowerLeaves(t *testing.T) {
 	})
 }
 
-// A proof must neither overtake a change, nor be sent after its lifetime, and a slow follower must not lose the last change.
+// A proof must not overtake a change, and a slow follower must not lose the last change.
 func TestSlowFollowerGetsTheNewestStatesBeforeAProof(t *testing.T) {
 	runOnEveryAdapter(t, func(f *fixture) {
 		w := f.openWatch("key=a&key=b")
@@ -192,7 +192,7 @@ func TestSlowFollowerGetsTheNewestStatesBeforeAProof(t *testing.T) {
 		for version := stalledVersion + 1; version <= lastVersion; version++ {
 			w.sendChange(0, version, "a")
 			w.sendChange(1, version, "b")
-			w.sendProof(time.Duration(version)*time.Millisecond, time.Minute)
+			w.sendProof(time.Duration(version) * time.Second)
 		}
 		versions, eventCount := map[string]uint64{}, 0
 		name, data := w.readEvent()
@@ -201,16 +201,16 @@ func TestSlowFollowerGetsTheNewestStatesBeforeAProof(t *testing.T) {
 			apitest.RequireNoError(f, json.Unmarshal([]byte(data), &result))
 			versions[result.Text], eventCount = result.Version, eventCount+1
 		}
-		if versions["a"] != lastVersion || versions["b"] != lastVersion || !strings.Contains(data, `"as_of_ms":1000,`) || eventCount > int(stalledVersion)+1 {
+		if versions["a"] != lastVersion || versions["b"] != lastVersion || !strings.Contains(data, `"as_of_ms":1000000,`) || eventCount > int(stalledVersion)+1 {
 			f.Errorf("the proof %s followed %d changes up to %v, after a stall at version %d", data, eventCount, versions, stalledVersion)
 		}
 	})
 }
 
 func TestExpiredProofIsNotSent(t *testing.T) {
-	w := startFixture(t, fixtureConfig{}).openWatch("key=a")
-	stream := newWatchStream(w.handler, nil, 1)
-	stream.HandleCurrent(api.WatchProof{Lifetime: -time.Millisecond})
+	stream := newWatchStream(nil, nil, 1)
+	stream.startedAt = time.Now().Add(-time.Minute - api.MaxProofAge)
+	stream.HandleCurrent(api.WatchProof{AsOf: time.Minute})
 	if data, _ := stream.TakeBytes(nil); len(data) > 0 {
 		t.Errorf("the stream sent %q", data)
 	}
@@ -219,9 +219,10 @@ func TestExpiredProofIsNotSent(t *testing.T) {
 func TestChangeIsEncodedOnce(t *testing.T) {
 	state, buffer := &api.KeyState{Key: "a", Version: 1, Value: []byte("value")}, make([]byte, 0, listener.EventBufferSize)
 	stream := newWatchStream(nil, nil, 1)
+	stream.startedAt = time.Now()
 	allocationCount := testing.AllocsPerRun(100, func() {
 		stream.HandleChange(0, state)
-		stream.HandleCurrent(api.WatchProof{Lifetime: time.Minute, Resume: buffer[:40]})
+		stream.HandleCurrent(api.WatchProof{AsOf: time.Minute, Resume: buffer[:40]})
 		if data, _ := stream.TakeBytes(buffer); bytes.Count(data, []byte("event: ")) != 2 {
 			t.Fatalf("one write has %q, expected the change and the proof", data)
 		}
@@ -271,7 +272,7 @@ func TestIdleWatchHasNoGoroutine(t *testing.T) {
 	f := startFixture(t, fixtureConfig{})
 	f.ConfigureBackend(func() {
 		f.Backend.OnWatch = func(request api.WatchRequest) (func(), error) {
-			request.Follower.HandleCurrent(api.WatchProof{Lifetime: time.Minute})
+			request.Follower.HandleCurrent(api.WatchProof{AsOf: time.Minute})
 			return func() {}, nil
 		}
 	})
