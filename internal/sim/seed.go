@@ -133,7 +133,7 @@ func (r *seedRun) runFaultPhase() {
 			r.faults.stop()
 			return
 		}
-		if r.Now() >= deadline && deadline == maxFaultPhaseDuration && hasOtherCoverage && counters.Flushes == 0 && !r.hasStoredObject() {
+		if r.Now() >= deadline && deadline == maxFaultPhaseDuration && hasOtherCoverage && counters.Flushes == 0 && !r.hasStoredValue() {
 			// Every value has stayed fresh, so a relocation had no input. The phase repeats once, with a size that is stored as an object.
 			r.workload.config.ValueSizes = append(slices.Clone(r.workload.config.ValueSizes), index.DefaultFreshValueSize+1)
 			r.faults.config.MeanInterval = r.scenario.Faults.MeanInterval
@@ -147,8 +147,14 @@ func (r *seedRun) runFaultPhase() {
 	}
 }
 
-func (c *Cluster) hasStoredObject() bool {
-	return slices.ContainsFunc(c.ListNodes(), func(node wire.NodeID) bool { return len(c.SaveDiskImage(node).ListKeys(ObjectKeyPrefix)) > 0 })
+// hasStoredValue reports whether a disk has a copy of a write's value. It ignores segments, which no relocation moves.
+func (c *Cluster) hasStoredValue() bool {
+	isValue := func(diskKey string) bool {
+		return wire.Seed([]byte(diskKey[len(diskKey)-len(wire.Seed{}):])).IsFeedValue()
+	}
+	return slices.ContainsFunc(c.ListNodes(), func(node wire.NodeID) bool {
+		return slices.ContainsFunc(c.SaveDiskImage(node).ListKeys(ObjectKeyPrefix), isValue)
+	})
 }
 
 // requireProgress requires every data shard to save a write, and every shard to commit in a group that was
