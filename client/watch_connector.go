@@ -15,6 +15,10 @@ const (
 	attemptIntervalFactor                  = 1.2
 )
 
+// acceptedAttemptDelay is the least time from the headers of a stream to the next attempt. Otherwise a burst of followers
+// that slows the nodes would multiply itself.
+const acceptedAttemptDelay = time.Second
+
 // streamConnector opens the successive streams of one watchBatch, at random nodes. One goroutine uses it.
 type streamConnector struct {
 	client    *Client
@@ -27,7 +31,7 @@ type streamConnector struct {
 	clusterRetryTime time.Duration
 }
 
-// streamAttempt has either a stream or a failure.
+// streamAttempt has a stream or a failure. With neither, it reports that the node has accepted the request.
 type streamAttempt struct {
 	url     string
 	stream  *watchStream
@@ -44,7 +48,7 @@ func (connector *streamConnector) openStream(ctx context.Context, request *reque
 	defer cancel()
 	attempts, isPending, timer := make(chan streamAttempt), map[string]bool{}, time.NewTimer(delay)
 	defer timer.Stop()
-	for {
+	for nextAttemptAt := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -53,28 +57,36 @@ func (connector *streamConnector) openStream(ctx context.Context, request *reque
 				isPending[endpoint.url] = true
 				go connector.runAttempt(ctx, endpoint, request, attempts)
 			}
-			timer.Reset(connector.interval*3/4 + rand.N(connector.interval/2))
+			nextAttemptAt = time.Now().Add(connector.interval*3/4 + rand.N(connector.interval/2))
 			connector.interval = min(time.Duration(math.Round(float64(connector.interval)*attemptIntervalFactor)), maxAttemptInterval)
 		case attempt := <-attempts:
-			if attempt.stream != nil {
+			switch {
+			case attempt.stream != nil:
 				return attempt.stream
+			case attempt.failure != nil:
+				delete(isPending, attempt.url)
+				connector.recordFailure(attempt.url, attempt.failure)
+			case time.Until(nextAttemptAt) < acceptedAttemptDelay:
+				nextAttemptAt = time.Now().Add(acceptedAttemptDelay)
 			}
-			delete(isPending, attempt.url)
-			connector.recordFailure(attempt.url, attempt.failure)
 		}
+		timer.Reset(time.Until(nextAttemptAt))
 	}
 }
 
 func (connector *streamConnector) runAttempt(ctx context.Context, endpoint *endpoint, request *request, attempts chan<- streamAttempt) {
-	attempt := streamAttempt{url: endpoint.url, failure: &reply{request: request}}
-	attempt.stream = openWatchStream(ctx, endpoint, attempt.failure, connector.getTime)
-	select {
-	case attempts <- attempt:
-	case <-ctx.Done():
-		if attempt.stream != nil {
-			attempt.stream.close()
+	reportAttempt := func(attempt streamAttempt) {
+		select {
+		case attempts <- attempt:
+		case <-ctx.Done():
+			if attempt.stream != nil {
+				attempt.stream.close()
+			}
 		}
 	}
+	attempt := streamAttempt{url: endpoint.url, failure: &reply{request: request}}
+	attempt.stream = openWatchStream(ctx, endpoint, attempt.failure, connector.getTime, func() { reportAttempt(streamAttempt{}) })
+	reportAttempt(attempt)
 }
 
 // drawEndpoint prefers a node that has not failed. It returns nil if every node is pending, or within its Retry-After.

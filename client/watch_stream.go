@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/tmaxmax/go-sse"
 	"github.com/valyala/fasthttp"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -42,7 +44,7 @@ type watchStream struct {
 
 // openWatchStream sends attempt.request, and waits until the first event begins. Otherwise it returns nil, and stores
 // the failure in attempt. ctx does not affect a returned stream.
-func openWatchStream(ctx context.Context, endpoint *endpoint, attempt *reply, getTime func() time.Duration) *watchStream {
+func openWatchStream(ctx context.Context, endpoint *endpoint, attempt *reply, getTime func() time.Duration, onAccept func()) *watchStream {
 	if attempt.networkError = endpoint.client.awaitClusterID(); attempt.networkError != nil {
 		return nil
 	}
@@ -55,6 +57,7 @@ func openWatchStream(ctx context.Context, endpoint *endpoint, attempt *reply, ge
 	stream := &watchStream{url: endpoint.url, connection: connection, sentAt: getTime(), jitter: rand.N(maxReconnectionJitter)}
 	stopAbort := context.AfterFunc(ctx, stream.close)
 	if err = stream.exchangeHeaders(endpoint, attempt); stream.body != nil {
+		onAccept()
 		err = skipToFirstEvent(stream.body)
 	}
 	if !stopAbort() {
@@ -110,12 +113,18 @@ func (stream *watchStream) exchangeHeaders(endpoint *endpoint, attempt *reply) e
 	return nil
 }
 
-// skipToFirstEvent discards comments and other lines, which do not show that the node can read the keys.
+// skipToFirstEvent discards comments and other lines, and fails at an end. They do not show that the node can read the keys.
 func skipToFirstEvent(body *bufio.Reader) error {
 	for {
-		if prefix, err := body.Peek(len("event")); err != nil {
+		const endLine = "event: " + publicapi.WatchEventEnd
+		switch prefix, err := body.Peek(len(endLine)); {
+		case err != nil:
 			return errStreamEnded
-		} else if string(prefix) == "event" || string(prefix) == "data:" {
+		case string(prefix) == endLine:
+			for event, err := range sse.Read(body, nil) {
+				return cmp.Or(err, decodeEnd([]byte(event.Data)))
+			}
+		case bytes.HasPrefix(prefix, []byte("event:")):
 			return nil
 		}
 		for _, err := body.ReadSlice('\n'); errors.Is(err, bufio.ErrBufferFull); {

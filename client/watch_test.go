@@ -285,20 +285,42 @@ func TestWatchKeepsStreamDuringSlowDownload(t *testing.T) {
 	})
 }
 
-func TestWatchPassesFourMoreBlockedNodesWithinTenSeconds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		remainSilent := func(stream scriptedStream) { stream.sleep(time.Hour) }
-		network := startStreams(t, 20, func(stream scriptedStream) {
-			stream.sendValue("a", 1)
-			stream.sendHeartbeats(10 * time.Second)
-			remainSilent(stream)
-		}, remainSilent, remainSilent, remainSilent, remainSilent, func(stream scriptedStream) {
-			stream.sendValue("a", 2)
-			stream.sendHeartbeats(time.Hour)
+func TestWatchPassesFiveBlockedNodesWithinTenSeconds(t *testing.T) {
+	for name, blockRequest := range map[string]behaviour{
+		"all packets": dropRequest,
+		"the peers' packets": sendStream(func(stream scriptedStream) {
+			stream.sleep(2 * time.Second)
+			stream.sendText("event: end\ndata: {\"problem\":\"unavailable\"}\n\n")
+		}),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network := startFakeNetwork(t, 20, func(request receivedRequest) behaviour {
+				if request.index%5 != 0 {
+					return blockRequest
+				}
+				return sendStream(func(stream scriptedStream) {
+					stream.sendValue("a", 1+request.index)
+					stream.sendHeartbeats(10 * time.Second)
+					stream.sleep(time.Hour)
+				})
+			})
+			// The last heartbeat is at 9 s.
+			if events, _ := collectEvents(network.startWatch(t, "a"), 17100*millisecond); !slices.Contains(events, "a=6") {
+				t.Errorf("%s: the events are %v, expected a=6", name, events)
+			}
 		})
-		// The last heartbeat is at 9 s.
-		if events, _ := collectEvents(network.startWatch(t, "a"), 17*time.Second); !slices.Contains(events, "a=2") {
-			t.Errorf("the events are %v, expected a=2", events)
+	}
+}
+
+func TestWatchWaitsForSlowNodeThatHasAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startStreams(t, 20, func(stream scriptedStream) {
+			stream.sleep(900 * millisecond)
+			serveAllKeys(stream)
+		})
+		expectEvents(t, network.startWatch(t, "a"), 5*time.Second, "a=1 current")
+		if count := len(network.getRequests()); count != 1 {
+			t.Errorf("%d requests, expected 1", count)
 		}
 	})
 }

@@ -5,6 +5,8 @@ duration: 60s
 
 keys:
   count: 100000
+  # A sweep of every key would add a third to the reads during the attack only, which A8 would count as the flood's.
+  sweep_count: 2000
 
 workload:
   reads_per_node: 36.72

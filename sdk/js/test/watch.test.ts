@@ -246,11 +246,20 @@ test("a stream lasts while a large value arrives slowly", async (t) => {
 test("a change arrives within 10 s past five blocked nodes", async (t) => {
   const { client, consumeWatch } = startStreams(t, [
     async (stream) => (stream.sendValue("a", 1), await stream.sendHeartbeats(10_000), remainSilent(stream)),
-    ...Array<Script>(4).fill(remainSilent),
+    ...Array<Script>(4).fill((stream) =>
+      sleepFor(2000).then(() => stream.sendText(formatEvent("end", { problem: "unavailable" }))),
+    ),
     (stream) => (stream.sendValue("a", 2), stream.sendHeartbeats()),
   ]);
   // The last heartbeat is at 9 s.
-  assert.equal(await consumeWatch(client.watch(["a"])).collectEvents(17_000), "a=1 current disconnected a=2 current");
+  assert.equal(await consumeWatch(client.watch(["a"])).collectEvents(17_200), "a=1 current disconnected a=2 current");
+});
+
+test("a watch waits for a slow node that has accepted it", async (t) => {
+  const { client, streams, consumeWatch } = startStreams(t, [
+    (stream) => sleepFor(900).then(() => serveAllKeys(stream)),
+  ]);
+  assert.deepEqual([await consumeWatch(client.watch(["a"])).collectEvents(5000), streams.length], ["a=1 current", 1]);
 });
 
 test("followers reconnect at different times, and slow down during an outage", async (t) => {

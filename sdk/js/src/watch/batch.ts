@@ -1,12 +1,11 @@
 import { decodeBatchResult, fitsInRequest, formatKeyQuery } from "../batch-encoding.js";
 import { ShiftKVError } from "../errors.js";
-import { PROBLEM_TYPE_PREFIX } from "../reply.js";
 import type { Transport } from "../transport.js";
 import type { Item, Key } from "../types.js";
 import type { SuspensionClock } from "./clock.js";
 import { Connector } from "./connector.js";
 import type { ServerEvent } from "./event-parser.js";
-import { createNoProofError, MAX_PROOF_AGE_MS, MAX_RECONNECTION_JITTER_MS, type Stream } from "./stream.js";
+import { createNoProofError, decodeEnd, MAX_PROOF_AGE_MS, MAX_RECONNECTION_JITTER_MS, type Stream } from "./stream.js";
 
 const MAX_CLOCK_DRIFT = 1e-4;
 const STABLE_STREAM_AGE_MS = 5000;
@@ -125,8 +124,7 @@ export class Batch {
       stream.extendDeadline(this.currentUntil);
       this.owner.onProof();
     } else if (name === "end") {
-      const code = String(JSON.parse(data).problem ?? "stream-expired").replace(PROBLEM_TYPE_PREFIX, "");
-      throw new ShiftKVError(code, `the node has ended the stream: ${code}`);
+      throw decodeEnd(data);
     }
   }
 

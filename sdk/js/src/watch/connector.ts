@@ -7,6 +7,7 @@ import { MAX_RECONNECTION_JITTER_MS, Stream } from "./stream.js";
 const MIN_ATTEMPT_INTERVAL_MS = 500;
 const MAX_ATTEMPT_INTERVAL_MS = 5000;
 const ATTEMPT_INTERVAL_FACTOR = 1.2;
+const ACCEPTED_ATTEMPT_DELAY_MS = 1000;
 
 /** The open and opening streams of each client at each node. Over HTTP/1.1, a browser allows only six for a host. */
 const streamCounts = new WeakMap<Transport, Map<string, number>>();
@@ -17,6 +18,7 @@ export class Connector {
   /** Has the nodes that have failed since the last stable stream, and the time from which each may be asked again. */
   private readonly retryTimes = new Map<string, number>();
   private clusterRetryTime = 0;
+  private acceptedAt = -Infinity;
   private readonly streams = new Set<Stream>();
   private readonly streamCounts: Map<string, number>;
   private timer: ReturnType<typeof setTimeout> | undefined;
@@ -35,6 +37,11 @@ export class Connector {
     this.close();
     return new Promise((resolve) => {
       const startAttempt = () => {
+        const remainingDelay = this.acceptedAt + ACCEPTED_ATTEMPT_DELAY_MS - this.clock.getTime();
+        if (remainingDelay > 0 && this.streams.size > 0) {
+          this.timer = setTimeout(startAttempt, remainingDelay);
+          return;
+        }
         const node = this.drawNode();
         if (node) {
           void this.runAttempt(new Stream(node, this.clock), target, resolve);
@@ -72,7 +79,7 @@ export class Connector {
     this.streamCounts.set(stream.node, (this.streamCounts.get(stream.node) ?? 0) + 1);
     this.transport.counters.attempts++;
     this.transport.onCall?.();
-    const failure = await stream.open(this.transport, target);
+    const failure = await stream.open(this.transport, target, () => (this.acceptedAt = this.clock.getTime()));
     if (!this.streams.has(stream)) {
       return;
     }

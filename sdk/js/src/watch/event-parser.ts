@@ -14,7 +14,7 @@ export interface ServerEvent {
  * and a package would keep browsers from loading this one without a bundler.
  */
 export class EventParser {
-  /** Whether any event has begun. Comments do not count. */
+  /** Whether an event has begun. Comments and `end` do not count, because they do not show that the node can read. */
   hasStarted = false;
   private readonly decoder = new TextDecoder();
   private partialLine = "";
@@ -30,7 +30,8 @@ export class EventParser {
     const events: ServerEvent[] = [];
     for (const line of lines) {
       if (line.startsWith("event:")) {
-        [this.event.name, this.hasStarted] = [line.slice("event:".length).trim(), true];
+        this.event.name = line.slice("event:".length).trim();
+        this.hasStarted ||= this.event.name !== "end";
       } else if (line.startsWith("data:")) {
         this.event.data = line.slice("data:".length);
       } else if (line === "" || line === "\r") {

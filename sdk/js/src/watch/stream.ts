@@ -1,7 +1,7 @@
 // This directory mirrors the files client/watch*.go of the Go client, which explain the constants.
 
 import { ShiftKVError } from "../errors.js";
-import { decodeNetworkError, EVENT_STREAM_TYPE, type Reply } from "../reply.js";
+import { decodeNetworkError, EVENT_STREAM_TYPE, PROBLEM_TYPE_PREFIX, type Reply } from "../reply.js";
 import { createReadRequest, type Request, type Transport } from "../transport.js";
 import { CLOCK_CHECK_INTERVAL_MS, type SuspensionClock } from "./clock.js";
 import { EventParser, type ServerEvent } from "./event-parser.js";
@@ -13,6 +13,11 @@ const MIN_BYTES_PER_MS = 8;
 
 export const createNoProofError = () =>
   new ShiftKVError("timeout", "no node has proved in time that the keys are current");
+
+export function decodeEnd(data: string): ShiftKVError {
+  const code = String(JSON.parse(data).problem ?? "stream-expired").replace(PROBLEM_TYPE_PREFIX, "");
+  return new ShiftKVError(code, `the node has ended the stream: ${code}`);
+}
 
 /** One request for /v1/watch. It closes itself once neither proofs nor enough bytes have arrived. */
 export class Stream {
@@ -37,8 +42,8 @@ export class Stream {
   }
 
   /** Resolves to undefined once the first event begins. Otherwise it closes the stream, and resolves to the failure. */
-  async open(transport: Transport, target: string): Promise<Reply | undefined> {
-    const failure = await this.waitForFirstEvent(transport, target).catch(decodeNetworkError);
+  async open(transport: Transport, target: string, onAccept: () => void): Promise<Reply | undefined> {
+    const failure = await this.waitForFirstEvent(transport, target, onAccept).catch(decodeNetworkError);
     if (!failure) {
       [this.deadline, this.jitter] = [
         this.clock.getTime() + MAX_PROOF_AGE_MS,
@@ -71,7 +76,11 @@ export class Stream {
     this.controller.abort();
   }
 
-  private async waitForFirstEvent(transport: Transport, target: string): Promise<Reply | undefined> {
+  private async waitForFirstEvent(
+    transport: Transport,
+    target: string,
+    onAccept: () => void,
+  ): Promise<Reply | undefined> {
     const sendRequest = (request: Request) =>
       transport.sendRequest({ node: this.node, kind: "first" }, request, this.controller, () => {});
     // The time from `sentAt` to the node shortens every proof, and `fetch` does not reveal when its handshakes end. So
@@ -86,7 +95,11 @@ export class Stream {
       return reply;
     }
     [this.reader, this.clusterId] = [reply.stream.getReader(), reply.clusterId];
+    onAccept();
     while (!this.parser.hasStarted) {
+      if (this.events[0]) {
+        return { ...reply, error: decodeEnd(this.events[0].data) };
+      }
       await this.readChunk();
     }
     return undefined;

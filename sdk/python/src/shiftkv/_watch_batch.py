@@ -23,11 +23,13 @@ from ._watch_stream import (
     Stream,
     SuspensionClock,
     create_no_proof_error,
+    decode_end,
 )
 
 MIN_ATTEMPT_INTERVAL_SECONDS = 0.5
 MAX_ATTEMPT_INTERVAL_SECONDS = 5.0
 ATTEMPT_INTERVAL_FACTOR = 1.2
+ACCEPTED_ATTEMPT_DELAY_SECONDS = 1.0
 STABLE_STREAM_AGE_SECONDS = 5.0
 MAX_CLOCK_DRIFT = 1e-4
 MAX_RESUME_SIZE = 640
@@ -93,6 +95,10 @@ class Batch:
                 if self._is_closed:
                     return
                 now = time.monotonic()
+                for stream in self._streams.values():
+                    self._next_attempt_time = max(
+                        self._next_attempt_time, stream.accepted_at + ACCEPTED_ATTEMPT_DELAY_SECONDS
+                    )
                 if not self._winner and now >= self._next_attempt_time:
                     self._start_attempt(now)
                     self._next_attempt_time = now + self._interval * random.uniform(0.75, 1.25)
@@ -184,8 +190,7 @@ class Batch:
                 self._interval, self._retry_times = MIN_ATTEMPT_INTERVAL_SECONDS, {}
             self._owner.condition.notify_all()
         elif name == "end":
-            code = str(fields.get("problem", "stream-expired")).removeprefix(PROBLEM_TYPE_PREFIX)
-            raise ShiftKVError(code, "the node has ended the stream")
+            raise decode_end(fields)
 
     def _apply_change(self, fields: dict[str, Any]) -> None:
         key, value = decode_bytes(fields, "key"), decode_bytes(fields, "value")

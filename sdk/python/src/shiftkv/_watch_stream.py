@@ -1,13 +1,23 @@
 """One response of /v1/watch, and the clock of its proofs. client/watch*.go of the Go client explains the constants."""
 
 import contextlib
+import math
 import random
 import threading
 import time
 from collections.abc import Callable, Generator
 from typing import Any
 
-from ._attempt import MAX_VALUE_SIZE, NETWORK_ERRORS, SOCKET_TIMEOUT_SECONDS, Attempt, Reply, Request, parse_json_object
+from ._attempt import (
+    MAX_VALUE_SIZE,
+    NETWORK_ERRORS,
+    PROBLEM_TYPE_PREFIX,
+    SOCKET_TIMEOUT_SECONDS,
+    Attempt,
+    Reply,
+    Request,
+    parse_json_object,
+)
 from ._errors import ShiftKVError
 
 MAX_PROOF_AGE_SECONDS = 2.9
@@ -42,11 +52,18 @@ def create_no_proof_error() -> ShiftKVError:
     return ShiftKVError("timeout", "no node has proved in time that the keys are current")
 
 
+def decode_end(fields: dict[str, Any]) -> ShiftKVError:
+    code = str(fields.get("problem", "stream-expired")).removeprefix(PROBLEM_TYPE_PREFIX)
+    return ShiftKVError(code, "the node has ended the stream")
+
+
 class Stream(Attempt):
     """`read_events` runs in its own thread, and another thread may call `cancel`."""
 
     # Not later than the arrival of the request at the node, on the clock that `read_events` gets.
     sent_at = 0.0
+    # A time of `time.monotonic`, once the headers of a stream have arrived.
+    accepted_at = -math.inf
     # The response, if it is not a stream.
     refusal = Reply()
     # A time of `time.monotonic`, or 0 until the first event begins.
@@ -72,6 +89,7 @@ class Stream(Attempt):
                             "unexpected-response", "the response is no event stream"
                         )
                     self._check_binding(response.status, response.headers, {})
+                    self.accepted_at = time.monotonic()
                     parser, jitter = EventParser(), random.uniform(0, MAX_RECONNECTION_JITTER_SECONDS)
                     while chunk := response.read1(READ_SIZE):
                         events = parser.parse_chunk(chunk)
@@ -79,7 +97,7 @@ class Stream(Attempt):
                             remaining = self._deadline - time.monotonic() + len(chunk) / MIN_BYTES_PER_SECOND
                             self.extend_deadline(min(remaining, MAX_PROOF_AGE_SECONDS))
                         elif not parser.has_started:
-                            self._check_open_timeout(clock)
+                            self._check_start(events)
                             continue
                         elif claim_batch():
                             self.extend_deadline(MAX_PROOF_AGE_SECONDS)
@@ -99,8 +117,10 @@ class Stream(Attempt):
         finally:
             self.cancel()
 
-    def _check_open_timeout(self, clock: SuspensionClock) -> None:
-        if clock.get_time() - self.sent_at > SOCKET_TIMEOUT_SECONDS:
+    def _check_start(self, events: list[Event]) -> None:
+        if events:
+            raise decode_end(events[0][1])
+        if time.monotonic() - self.accepted_at > SOCKET_TIMEOUT_SECONDS:
             raise TimeoutError
 
     def extend_deadline(self, remaining_seconds: float) -> None:
@@ -111,6 +131,7 @@ class EventParser:
     """Parses the Server-Sent Events of a node, each of which has one data line with a JSON object."""
 
     def __init__(self) -> None:
+        # Comments and an end do not show that the node can read the keys.
         self.has_started = False
         self._partial_line = bytearray()
         self._fields: dict[bytes, bytes] = {}
@@ -127,7 +148,8 @@ class EventParser:
             line, self._partial_line = bytes(self._partial_line).rstrip(b"\r\n"), bytearray()
             name, _, value = line.partition(b":")
             if name in (b"event", b"data"):
-                self._fields[name], self.has_started = value.strip(), True
+                self._fields[name] = value.strip()
+                self.has_started |= self._fields.get(b"event", b"end") != b"end"
             elif not line:
                 if len(self._fields) == 2:
                     events.append((self._fields[b"event"].decode(), parse_json_object(self._fields[b"data"])))
