@@ -371,3 +371,10 @@ Each of 100 scripts, or its adapted copy, ran once at 9634a06 on a busy machine.
 | `TestClientsShareAConnectionUntilAnExchangeIsAbandoned`, `TestPooledAppsReturnTheirConnectionAfterEachRead` | Unreviewed: changed contract | Each app has its own connections up to a budget. The three tests that replace them check both sides of it, and the abandoned exchange. |
 | The hedging model keeps a connection whose response takes up to 4 s instead of 2 | Unreviewed | It follows the Go client. |
 | The simulator's apps on slow hosts have their own connections, and count late responses | Unreviewed | They shared 38 pools. A move to another node now costs a handshake. |
+
+## Storage and write IDs, unreviewed
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestRunningStoreNoticesModifiedFiles` | It syncs Pebble's log before the damage. | It failed once, because its only probe skips a file that is being written. With 30 ms added to each write of the log, the old test fails, and the new one passes 10 of 10 runs. |
+| `TestProxyRemovesWriteID`, and the Python and JavaScript tests of the write ID's header | They remove, change or expect the parameter `write_id`. | [The ID moved to the URL.](bug-removed-write-id.md) |

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -266,6 +267,8 @@ func TestRunningStoreNoticesModifiedFiles(t *testing.T) {
 				damageFiles(t, store.directory, pattern, touchFile)
 				store.loop.Run(startProbe)
 				receiveValue(t, probes)
+				// Pebble writes its log in the background, and a probe skips a file that is being written.
+				requireNoError(t, store.database.LogData(nil, pebble.Sync))
 				damageFiles(t, store.directory, pattern, damage)
 				store.loop.Run(startProbe)
 				receiveValue(t, store.Failed())
