@@ -19,6 +19,8 @@ type RestoreState struct {
 	IsRestoring, IsReset bool
 	// WriteIDFloor is the time before which all write IDs have expired.
 	WriteIDFloor time.Time
+	// Version is the shard's version counter, which each change of a key raises.
+	Version uint64
 }
 
 // GetRestoreState needs the role backup or admin.
@@ -27,7 +29,9 @@ func (client *Client) GetRestoreState(ctx context.Context, shard int) (RestoreSt
 	if err != nil {
 		return RestoreState{}, err
 	}
-	return RestoreState{Generation: *document.Generation, IsRestoring: document.IsRestoring, IsReset: document.IsReset, WriteIDFloor: document.WriteIDFloor.ToTime()}, nil
+	return RestoreState{
+		Generation: *document.Generation, IsRestoring: document.IsRestoring, IsReset: document.IsReset, WriteIDFloor: document.WriteIDFloor.ToTime(), Version: document.Version,
+	}, nil
 }
 
 // GetNewestWriteTime returns a time that the ID of no saved write of a shard exceeds. It needs the role backup or admin.
@@ -93,6 +97,7 @@ func (client *Client) UpdateRestoreRun(ctx context.Context, run RestoreRun) erro
 		"generation": {strconv.FormatUint(run.Generation, 10)}, "time": {strconv.FormatInt(time.Now().UnixMilli(), 10)},
 		"id": {run.ID}, "previous": {run.Previous}, "job": {run.Job}, "phase": {strconv.Itoa(int(run.Phase))},
 		"delete_extra_keys": {strconv.FormatBool(run.DeletesExtraKeys)}, "source": {run.SourceIDs},
+		"source_change_count": {strconv.FormatUint(uint64(run.SourceChangeCount), 10)},
 	})
 	return err
 }

@@ -221,6 +221,14 @@ groups:
           summary: Some placement is over 36 hours old.
           runbook: docs/runbook.md#exposure
 
+      - alert: ShiftkvClusterFrozen
+        expr: max by (job) (shiftkv_frozen) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster is frozen, and refuses all writes.
+          runbook: docs/successor.md#a-frozen-cluster
+
       - alert: ShiftkvRelocationPaused
         expr: max by (job) (shiftkv_relocation_paused) == 1
         for: 1h

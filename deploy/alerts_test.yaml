@@ -297,6 +297,20 @@ tests:
               summary: Relocation has been paused for an hour.
               runbook: docs/runbook.md#exposure
 
+  - interval: 1m
+    input_series:
+      - series: shiftkv_frozen{job="shiftkv", instance="a"}
+        values: 0x10 1x10
+    alert_rule_test:
+      - {alertname: ShiftkvClusterFrozen, eval_time: 15m, exp_alerts: []}
+      - alertname: ShiftkvClusterFrozen
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, severity: critical}
+            exp_annotations:
+              summary: The cluster is frozen, and refuses all writes.
+              runbook: docs/successor.md#a-frozen-cluster
+
   - name: an expiring certificate and an unfinished upgrade
     interval: 1m
     input_series:

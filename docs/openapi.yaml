@@ -680,6 +680,7 @@ paths:
         - {name: previous, in: query, schema: {type: string}, description: "GENERATION.PHASE of the last run."}
         - {name: delete_extra_keys, in: query, schema: {type: boolean}, description: "The run deletes the keys that the backup lacks."}
         - {name: source, in: query, schema: {type: string}, description: "The IDs of the backup's cluster and of its predecessors, separated by spaces."}
+        - {name: source_change_count, in: query, schema: {type: string}, description: "With phase 3, the sum of the backup's start_versions, if no extra key remains."}
       responses:
         "200": {$ref: "#/components/responses/Restore"}
         "400": {$ref: "#/components/responses/BadRequest"}
@@ -1226,6 +1227,7 @@ components:
         is_reset: {type: boolean}
         newest_write_time: {type: integer, format: int64}
         write_id_floor: {type: integer, format: int64}
+        version: {type: string}
     Restore:
       type: object
       required: [run, max_generation, time, is_disk_full]

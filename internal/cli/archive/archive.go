@@ -167,6 +167,9 @@ func (a *Archive) ReadState(ctx context.Context, instant time.Time, prefix strin
 			return a.applyChange(change, &summary, receiver)
 		})
 	}
+	if !isNewest {
+		summary.StartVersions = nil // A skipped change may precede an applied one.
+	}
 	summary.StartedAt, summary.FinishedAt, summary.KeyCount, summary.ByteCount = instant, instant, 0, 0
 	summary.NewestWriteAt = getLaterTime(summary.NewestWriteAt, a.manifest.NewestWriteAt)
 	return summary, err
@@ -174,8 +177,11 @@ func (a *Archive) ReadState(ctx context.Context, instant time.Time, prefix strin
 
 func (a *Archive) applyChange(change Change, summary *backup.Summary, receiver StateReceiver) error {
 	summary.Generation = max(summary.Generation, uint64(wire.Version(change.Version).GetGeneration()))
-	if shard := a.manifest.getSharding().GetShard(change.Key); summary.ShardVersions != nil {
-		summary.ShardVersions[shard] = max(summary.ShardVersions[shard], change.Version)
+	shard := a.manifest.getSharding().GetShard(change.Key)
+	for _, versions := range []map[int]uint64{summary.ShardVersions, summary.StartVersions} {
+		if versions != nil {
+			versions[shard] = max(versions[shard], change.Version)
+		}
 	}
 	if uncheckedSince := a.manifest.UncheckedSince; !uncheckedSince.IsZero() && !change.Time.Before(uncheckedSince) {
 		summary.NewestWriteAt = getLaterTime(summary.NewestWriteAt, change.Time.Add(wire.MaxWriteIDLead+wire.MaxClockSkew))

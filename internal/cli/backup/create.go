@@ -43,7 +43,10 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAn
 		return Summary{}, err
 	}
 	output.summary = Summary{ClusterID: cluster.Sharding.ClusterID, StartedAt: time.Now().UTC(), Generation: getMaxGeneration(states)}
-	output.summary.Predecessors = cluster.Sharding.GetPredecessors()
+	output.summary.Predecessors, output.summary.StartVersions = cluster.Sharding.GetPredecessors(), map[int]uint64{}
+	for shard := 1; shard < len(states); shard++ {
+		output.summary.StartVersions[shard] = states[shard].Version
+	}
 	var mutex sync.Mutex
 	err = cluster.ScanValues(ctx, "", func(entries []client.Entry) error {
 		mutex.Lock()

@@ -13,6 +13,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/frames"
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
@@ -46,6 +47,8 @@ type Summary struct {
 	NewestWriteAt time.Time `json:"newest_write_at,omitzero"`
 	// ShardVersions has each shard's version counter from after the last scan. Earlier releases did not record it.
 	ShardVersions map[int]uint64 `json:"shard_versions,omitempty"`
+	// StartVersions has each shard's version counter from before the first scan, so the backup has every change up to it.
+	StartVersions map[int]uint64 `json:"start_versions,omitempty"`
 	// Predecessors are the clusters that the backup's cluster succeeds.
 	Predecessors []string `json:"predecessors,omitempty"`
 	// Salvage is nil in a complete backup.
@@ -56,6 +59,14 @@ type Summary struct {
 func (summary *Summary) formatSourceIDs() string {
 	ids, _ := publicapi.ParseClusterIDs(append([]string{summary.ClusterID}, summary.Predecessors...))
 	return strings.Join(ids, " ")
+}
+
+// getChangeCount returns zero for a backup without StartVersions.
+func (summary *Summary) getChangeCount() (count wire.ChangeCount) {
+	for _, version := range summary.StartVersions {
+		count += wire.ChangeCount(version)
+	}
+	return count
 }
 
 func (summary *Summary) countEntry(entry entrycodec.Entry) {

@@ -208,6 +208,9 @@ func (job *restorer) restoreShards(ctx context.Context) (totals RestoreTotals, e
 	if totals.ImportTotals, err = cluster.Import(ctx, job.sorter, job.options.ImportOptions); err != nil {
 		return totals, err
 	}
+	if totals.ExtraKeyCount == totals.DeletedCount {
+		job.run.SourceChangeCount = job.summary.getChangeCount()
+	}
 	if err := commitPhase(ctx, cluster, job.run, wire.RestoreOpening); err != nil {
 		return totals, err
 	}

@@ -4,13 +4,15 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/transform"
 
-	"github.com/jorvik-press/shiftkv/internal/cli/connection"
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/textfile"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 func newSuccessionCommands() []*cobra.Command {
@@ -71,11 +73,12 @@ func newRetireCommand() *cobra.Command {
 		Long: `Refuse all reads, writes and changes of tokens permanently, and give clients the successor's endpoint list instead.
 SUCCESSOR_FILE is the output of "shiftkv cluster succeed" in the new cluster.
 
-The keys cannot be read afterwards. Unless the cluster was frozen before the successor's backup, freeze it and make a last backup first.`,
+The keys cannot be read afterwards. So the command refuses unless the cluster is frozen, and no key has changed since
+the start of the backup that the successor has restored.`,
 		Example: "  shiftkv cluster retire successor.json",
 		Args:    cobra.ExactArgs(1),
 	}
-	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "retire a cluster that is not frozen, and may have writes that the successor lacks")
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "retire a cluster that may have writes that the successor lacks")
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
 		list, err := loadSuccessorList(arguments[0])
 		if err != nil {
@@ -89,12 +92,14 @@ The keys cannot be read afterwards. Unless the cluster was frozen before the suc
 	})
 }
 
-func loadSuccessorList(path string) (document publicapi.EndpointList, _ error) {
-	list, err := connection.LoadEndpointList(path)
-	if err != nil {
-		return document, err
+func loadSuccessorList(path string) (document adminapi.SuccessorList, _ error) {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		_, err = client.ParseEndpointList(content)
 	}
-	content, err := list.MarshalJSON()
+	if err == nil {
+		content, _, err = transform.Bytes(textfile.NewDecoder(), content)
+	}
 	if err != nil {
 		return document, err
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // The actions that move clients and tokens to a successor cluster.
@@ -19,9 +20,16 @@ type SuccessionChange struct {
 	// Predecessors makes the cluster their successor. The first must be the source of its last restore.
 	Predecessors []string `json:"predecessors,omitempty"`
 	// Successor retires the cluster permanently. It must name the cluster among its predecessors.
-	Successor *publicapi.EndpointList `json:"successor,omitempty"`
-	// AcceptsDataLoss lets Successor retire a cluster that is not frozen.
+	Successor *SuccessorList `json:"successor,omitempty"`
+	// AcceptsDataLoss lets Successor retire a cluster that is not frozen, or whose keys are not at its SourceChangeCount.
 	AcceptsDataLoss bool `json:"accept_data_loss,omitempty"`
+}
+
+// SuccessorList is a successor's endpoint list, with the state of the predecessor that it has restored.
+type SuccessorList struct {
+	publicapi.EndpointList
+	// SourceChangeCount is that of the successor's wire.Restore.
+	SourceChangeCount wire.ChangeCount `json:"source_change_count,string,omitempty"`
 }
 
 func (change SuccessionChange) String() string {
@@ -43,7 +51,7 @@ type Succession struct {
 	SuccessorID       string   `json:"successor_id,omitempty"`
 	PendingShardCount int      `json:"pending_shard_count"`
 	// Endpoints is the cluster's list, if the change has Predecessors.
-	Endpoints *publicapi.EndpointList `json:"endpoints,omitempty"`
+	Endpoints *SuccessorList `json:"endpoints,omitempty"`
 }
 
 func (succession Succession) String() string {

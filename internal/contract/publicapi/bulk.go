@@ -117,6 +117,8 @@ type GenerationResponse struct {
 	NewestWriteTime wire.Timestamp `json:"newest_write_time,omitempty"`
 	// WriteIDFloor answers a GET with the time before which all write IDs have expired.
 	WriteIDFloor wire.Timestamp `json:"write_id_floor,omitempty"`
+	// Version answers a GET with the shard's version counter.
+	Version uint64 `json:"version,string,omitempty"`
 }
 
 // The values of the parameter "restore" of POST /v1/shards/generation.

@@ -25,6 +25,8 @@ type RestoreRun struct {
 	DeletesExtraKeys bool `json:"-"`
 	// SourceIDs is wire.Restore.SourceIDs. Only a request has it.
 	SourceIDs string `json:"-"`
+	// SourceChangeCount is wire.Restore.SourceChangeCount. Only the request that advances to wire.RestoreOpening has it.
+	SourceChangeCount wire.ChangeCount `json:"-"`
 }
 
 // GetRevision changes with each run and each phase.

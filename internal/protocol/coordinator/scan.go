@@ -45,7 +45,7 @@ func (c *Coordinator) scanPage(operation pstore.Operation, request api.ScanReque
 	c.groups.GetView(request.Shard, request.Start, 0, operation.Deadline, func(view *wire.View, err error) {
 		if err == nil && view.IsRestoring && !request.IsForRestore {
 			err = api.ErrRestoring
-		} else if err == nil && view.IsDiverged && !request.IsForRestore {
+		} else if err == nil && (view.IsRetired || view.IsDiverged && !request.IsForRestore) {
 			err = api.ErrUnavailable
 		}
 		if err != nil {

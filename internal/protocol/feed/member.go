@@ -22,7 +22,7 @@ const (
 func serveChanges(endpoint *rpc.Endpoint, store *tstore.Store) {
 	rpc.Handle(endpoint, func(caller rpc.Caller, request *wire.ChangesRequest) {
 		store.ServeBehindBarrier(caller, request.Group, func(state *index.State) {
-			if state.Shard == wire.SystemShard || store.IsClosedByDivergence(state) {
+			if state.Shard == wire.SystemShard || state.Metadata.IsRetired || store.IsClosedByDivergence(state) {
 				caller.Refuse(wire.RefusalUnavailable)
 			} else {
 				caller.Reply(listChanges(state, request))

@@ -11,6 +11,8 @@ func (s *State) applyMetadataUpdate(update wire.MetadataUpdate) {
 	switch update := update.(type) {
 	case *wire.CatalogFloor:
 		m.CatalogVersion = max(m.CatalogVersion, update.CatalogVersion)
+	case *wire.Retirement:
+		m.CatalogVersion, m.IsRetired = max(m.CatalogVersion, update.CatalogVersion), true
 	case *wire.WriteIDFloor:
 		s.raiseWriteIDFloor(update.WriteIDTime, false)
 	case *wire.GenesisFloorCorrection:

@@ -213,6 +213,7 @@ func (s *State) GetPageRun(start string, count int) (pages []wire.Page, end stri
 // up to afterVersion.
 func (s *State) GetView(key string, pageCount int, afterVersion wire.Version) *wire.View {
 	view := &wire.View{Shard: s.Shard, Version: s.Metadata.Version, CatalogFloor: s.Metadata.CatalogVersion, IsRestoring: s.IsRestoring(), Salvage: s.salvage}
+	view.IsRetired = s.Metadata.IsRetired
 	if s.Shard == wire.SystemShard && !s.getCatalog().CanUpdateCopy(afterVersion) {
 		afterVersion = 0
 	}

@@ -137,7 +137,7 @@ func refuseAfterBarrier(caller rpc.Caller, refusal *wire.Refusal) {
 // checkReadable takes the result of a barrier, and returns nil if state may answer reads.
 func (s *Server) checkReadable(state *index.State, refusal *wire.Refusal) *wire.Refusal {
 	// A member must not report a key as absent that a restore has yet to import.
-	if refusal == nil && (state.IsRestoring() || s.store.IsClosedByDivergence(state)) {
+	if refusal == nil && (state.IsRestoring() || state.Metadata.IsRetired || s.store.IsClosedByDivergence(state)) {
 		return &wire.Refusal{Reason: wire.RefusalUnavailable}
 	}
 	return refusal

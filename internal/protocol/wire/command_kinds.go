@@ -30,6 +30,7 @@ const (
 	KindRestoreStart
 	KindRestoreEnd
 	KindFeedUpdate
+	KindRetirement
 	commandKindEnd
 )
 
@@ -81,6 +82,7 @@ var commandKinds = [commandKindEnd]CommandProperties{
 	KindDivergenceReport:          {body: new(DivergenceReport), FirstFormat: 7, Scope: ScopeNoKey, SkipsZoneConfirmation: true},
 	KindDivergenceAcknowledgement: {body: new(DivergenceAcknowledgement), FirstFormat: 7, Scope: ScopeNoKey, SkipsZoneConfirmation: true},
 	KindRestoreStart:              {body: new(RestoreStart), FirstFormat: 7, Scope: ScopeAllKeys, SkipsZoneConfirmation: true},
+	KindRetirement:                {body: new(Retirement), FirstFormat: 7, Scope: ScopeAllKeys, SkipsZoneConfirmation: true},
 	KindRestoreEnd:                {body: new(RestoreEnd), FirstFormat: 7, Scope: ScopeAllKeys, SkipsZoneConfirmation: true},
 }
 
@@ -126,6 +128,7 @@ func (*GenesisFloorCorrection) getKind() CommandKind    { return KindGenesisFloo
 func (*DivergenceReport) getKind() CommandKind          { return KindDivergenceReport }
 func (*DivergenceAcknowledgement) getKind() CommandKind { return KindDivergenceAcknowledgement }
 func (*RestoreStart) getKind() CommandKind              { return KindRestoreStart }
+func (*Retirement) getKind() CommandKind                { return KindRetirement }
 func (*RestoreEnd) getKind() CommandKind                { return KindRestoreEnd }
 
 func (s *Swap) getKind() CommandKind {

@@ -21,6 +21,7 @@ func TestEveryKindHasItsExpectedProperties(t *testing.T) {
 		KindSeal: {ScopeAllKeys, false}, KindCatalogFloor: {ScopeNoKey, false}, KindWriteIDFloor: {ScopeNoKey, false},
 		KindGenesisFloorCorrection: {ScopeNoKey, false}, KindDivergenceReport: {ScopeNoKey, false},
 		KindDivergenceAcknowledgement: {ScopeNoKey, false}, KindRestoreStart: {ScopeAllKeys, false}, KindRestoreEnd: {ScopeAllKeys, false},
+		KindRetirement: {ScopeAllKeys, false},
 		KindFeedUpdate: {ScopeNoKey, false},
 	}
 	for index, command := range listSampleCommands() {

@@ -1089,6 +1089,34 @@ func (z *Change) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ChangeCount) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ChangeCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ChangeCount(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ChangeCount) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z ChangePosition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -11401,8 +11429,8 @@ func (z *ResetSource) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Restore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint32(o, uint32(z.MaxGeneration))
 	o = msgp.AppendInt64(o, int64(z.RaisedAt))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
@@ -11414,6 +11442,7 @@ func (z *Restore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.MaxWriteIDLead)
 	o = msgp.AppendInt64(o, int64(z.DerivedIDResolvedAt))
 	o = msgp.AppendString(o, z.SourceIDs)
+	o = msgp.AppendUint64(o, uint64(z.SourceChangeCount))
 	return
 }
 
@@ -11542,6 +11571,18 @@ func (z *Restore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0009 uint64
+			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SourceChangeCount")
+				return
+			}
+			z.SourceChangeCount = ChangeCount(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11556,7 +11597,7 @@ func (z *Restore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Restore) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.RunID) + msgp.StringPrefixSize + len(z.Job) + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint32Size + msgp.DurationSize + msgp.Int64Size + msgp.StringPrefixSize + len(z.SourceIDs)
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.RunID) + msgp.StringPrefixSize + len(z.Job) + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint32Size + msgp.DurationSize + msgp.Int64Size + msgp.StringPrefixSize + len(z.SourceIDs) + msgp.Uint64Size
 	return
 }
 
@@ -12019,6 +12060,54 @@ func (z *RetainedValues) Msgsize() (s int) {
 	for za0001 := range z.Values {
 		s += 1 + msgp.Uint16Size + z.Values[za0001].Object.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Retirement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Retirement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatalogVersion")
+				return
+			}
+			z.CatalogVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Retirement) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
 	return
 }
 
@@ -15965,8 +16054,8 @@ func (z *VersionSet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
 	for za0001 := range z.Pages {
@@ -16006,6 +16095,7 @@ func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsRetired)
 	return
 }
 
@@ -16017,8 +16107,8 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	{
@@ -16133,6 +16223,11 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.IsRetired, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsRetired")
+		return
+	}
 	o = bts
 	return
 }
@@ -16156,6 +16251,7 @@ func (z *View) Msgsize() (s int) {
 	} else {
 		s += z.Salvage.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -111,7 +111,7 @@ func (s *commandScript) drawRareBody(key string) wire.CommandBody {
 	bodies := []wire.CommandBody{
 		&wire.NoOp{}, &wire.CatalogFloor{CatalogVersion: metadata.CatalogVersion + 1}, &wire.WriteIDFloor{WriteIDTime: s.now.Add(-time.Minute)},
 		&wire.GenesisFloorCorrection{GenesisTime: metadata.WriteIDTime, WriteIDTime: metadata.WriteIDTime - 1},
-		&wire.DivergenceReport{Epoch: s.state.Epoch}, &wire.DivergenceAcknowledgement{Epoch: s.state.Epoch},
+		&wire.DivergenceReport{Epoch: s.state.Epoch}, &wire.DivergenceAcknowledgement{Epoch: s.state.Epoch}, &wire.Retirement{},
 		&wire.RestoreStart{Version: wire.Version(generation+1) << wire.VersionGenerationShift, RestoringGeneration: generation + 1},
 		&wire.CatalogChange{ID: s.drawID(), Records: []wire.Record{{Key: key, Inline: []byte("c")}}, AuditEntry: []byte("audit")},
 		&wire.CopyUpdate{Pages: []wire.PageCopies{{Start: row.Start, Seed: row.Object.Seed, Revision: row.Revision, MinCopyCount: 2, CountedVersion: 1}}},

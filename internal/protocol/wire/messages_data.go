@@ -155,6 +155,8 @@ type View struct {
 	IsDiverged bool
 	Imports    []ImportView
 	Salvage    *Salvage
+	// IsRetired is the shard's ShardMetadata.IsRetired.
+	IsRetired bool
 }
 
 // RewriteRequest asks a node to merge View into new pages, and to commit the swap.

@@ -1,6 +1,6 @@
 package wire
 
-//msgp:vartuple ShardMetadata CatalogFloor WriteIDFloor GenesisFloorCorrection DivergenceReport DivergenceAcknowledgement RestoreStart RestoreEnd
+//msgp:vartuple ShardMetadata CatalogFloor WriteIDFloor GenesisFloorCorrection DivergenceReport DivergenceAcknowledgement RestoreStart RestoreEnd Retirement
 //msgp:ignore MetadataUpdate
 
 // ShardMetadata is the scalar part of a shard's state. Unless its comment says otherwise, a field never decreases.
@@ -42,6 +42,9 @@ type ShardMetadata struct {
 	// reports that until an administrator raises AcknowledgedEpoch to it.
 	DivergedEpoch     Epoch
 	AcknowledgedEpoch Epoch
+
+	// IsRetired closes the shard to readers permanently, because the cluster's successor may have later values.
+	IsRetired bool
 }
 
 // MetadataUpdate is a command that changes ShardMetadata, and no record. Its result is always StatusApplied.
@@ -52,6 +55,11 @@ type MetadataUpdate interface {
 
 // CatalogFloor raises ShardMetadata.CatalogVersion.
 type CatalogFloor struct {
+	CatalogVersion Version
+}
+
+// Retirement is a CatalogFloor that also sets ShardMetadata.IsRetired, so every read waits for it.
+type Retirement struct {
 	CatalogVersion Version
 }
 
@@ -94,6 +102,7 @@ type RestoreEnd struct {
 }
 
 func (*CatalogFloor) updatesMetadata()              {}
+func (*Retirement) updatesMetadata()                {}
 func (*WriteIDFloor) updatesMetadata()              {}
 func (*GenesisFloorCorrection) updatesMetadata()    {}
 func (*DivergenceReport) updatesMetadata()          {}

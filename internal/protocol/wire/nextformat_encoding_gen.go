@@ -10,11 +10,11 @@ func isZero[Field comparable](field Field) bool { return field == *new(Field) }
 
 func setZero[Field any](field *Field) { *field = *new(Field) }
 
-// marshal18Fields omits any later fields
-func (z *ShardMetadata) marshal18Fields(b []byte) (o []byte, err error) {
+// marshal19Fields omits any later fields
+func (z *ShardMetadata) marshal19Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint8(o, uint8(z.Format))
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendUint64(o, uint64(z.Version))
@@ -31,16 +31,17 @@ func (z *ShardMetadata) marshal18Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, int64(z.KeyMarkerTime))
 	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
 	o = msgp.AppendUint64(o, uint64(z.AcknowledgedEpoch))
+	o = msgp.AppendBool(o, z.IsRetired)
 	o = msgp.AppendUint64(o, z.WriteCount)
 	o = msgp.AppendInt64(o, int64(z.LastWriteAt))
 	return
 }
 
-// marshal16Fields omits any later fields
-func (z *ShardMetadata) marshal16Fields(b []byte) (o []byte, err error) {
+// marshal17Fields omits any later fields
+func (z *ShardMetadata) marshal17Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint8(o, uint8(z.Format))
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendUint64(o, uint64(z.Version))
@@ -57,6 +58,7 @@ func (z *ShardMetadata) marshal16Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, int64(z.KeyMarkerTime))
 	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
 	o = msgp.AppendUint64(o, uint64(z.AcknowledgedEpoch))
+	o = msgp.AppendBool(o, z.IsRetired)
 	return
 }
 
@@ -64,9 +66,9 @@ func (z *ShardMetadata) marshal16Fields(b []byte) (o []byte, err error) {
 func (z *ShardMetadata) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
 	case !isZero(z.WriteCount), !isZero(z.LastWriteAt):
-		return z.marshal18Fields(b)
+		return z.marshal19Fields(b)
 	default:
-		return z.marshal16Fields(b)
+		return z.marshal17Fields(b)
 	}
 }
 
@@ -273,6 +275,14 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRetired, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRetired")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.WriteCount, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "WriteCount")
@@ -307,7 +317,7 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardMetadata) Msgsize() (s int) {
-	s = 3 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	s = 3 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

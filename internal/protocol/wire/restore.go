@@ -38,7 +38,13 @@ type Restore struct {
 	DerivedIDResolvedAt Timestamp
 	// SourceIDs has the ID of the cluster whose backup the run stores, and then those of its predecessors, separated by spaces.
 	SourceIDs string
+	// SourceChangeCount, unless zero, is the ChangeCount at which that cluster had exactly the keys that the run has left.
+	SourceChangeCount ChangeCount
 }
+
+// ChangeCount is the sum of the version counters of a cluster's data shards, modulo 2^64. Each change of a key raises one
+// of them, so two moments with an equal count have equal keys.
+type ChangeCount uint64
 
 // AdvancePhase raises the Phase of the current run to phase.
 func (r *Restore) AdvancePhase(phase RestorePhase, deletesExtraKeys bool) {

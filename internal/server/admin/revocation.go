@@ -70,9 +70,14 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 // raiseCatalogFloors makes the data shards refuse writes that an older catalog authorized. It returns the
 // number of shards that did not confirm.
 func (s *Service) raiseCatalogFloors(ctx context.Context, version wire.Version, skippedShards ...wire.ShardID) int {
+	return s.updateDataShards(ctx, &wire.CatalogFloor{CatalogVersion: version}, skippedShards...)
+}
+
+// updateDataShards returns the number of shards that have not confirmed update.
+func (s *Service) updateDataShards(ctx context.Context, update wire.MetadataUpdate, skippedShards ...wire.ShardID) int {
 	var pendingCount atomic.Int64
 	visitShards(1, s.Genesis.ShardCount, func(shard wire.ShardID) {
-		if !slices.Contains(skippedShards, shard) && s.updateMetadata(ctx, shard, &wire.CatalogFloor{CatalogVersion: version}) != nil {
+		if !slices.Contains(skippedShards, shard) && s.updateMetadata(ctx, shard, update) != nil {
 			pendingCount.Add(1)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
@@ -20,15 +21,18 @@ const maxSuccessorListSize = 1 << 20
 
 func (s *Service) getClusterID() string { return hex.EncodeToString(s.Genesis.ClusterID[:]) }
 
-// ChangeSuccession implements adminapi.ChangeSuccession. Like a revocation, it raises the shards' catalog floors, so
-// that no shard commits a write that a node has authorized before the change.
+// ChangeSuccession implements adminapi.ChangeSuccession. Like a revocation, it also commits in every shard, so
+// that a node that has missed the change can neither commit a write after a freeze, nor answer a read after a retirement.
 func (s *Service) ChangeSuccession(ctx context.Context, actor wire.Token, change adminapi.SuccessionChange) (adminapi.Succession, error) {
 	var record wire.Succession
-	var nodes []wire.Node
+	var previous api.Catalog
 	version, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
-		nodes = catalog.Nodes
-		if record, err = planSuccession(catalog, s.getClusterID(), change); err == nil && !reflect.DeepEqual(record, catalog.Succession) {
-			update.Succession = new(record)
+		previous = catalog
+		if record, err = planSuccession(catalog, s.getClusterID(), change); err != nil || reflect.DeepEqual(record, catalog.Succession) {
+			return update, err
+		}
+		if update.Succession = new(record); record.IsRetired() && !change.AcceptsDataLoss {
+			err = s.checkSuccessorIsCurrent(ctx, catalog, change.Successor.SourceChangeCount)
 		}
 		return update, err
 	})
@@ -36,16 +40,59 @@ func (s *Service) ChangeSuccession(ctx context.Context, actor wire.Token, change
 		return adminapi.Succession{}, err
 	}
 	gossipEnded := time.After(gossipDuration)
+	var shardUpdate wire.MetadataUpdate = &wire.CatalogFloor{CatalogVersion: version}
+	if record.IsRetired() {
+		shardUpdate = &wire.Retirement{CatalogVersion: version}
+	}
 	result := adminapi.Succession{
 		ClusterID: s.getClusterID(), Predecessors: record.Predecessors, IsFrozen: record.IsFrozen, SuccessorID: record.SuccessorID,
-		PendingShardCount: s.raiseCatalogFloors(ctx, version),
+		PendingShardCount: s.updateDataShards(ctx, shardUpdate),
 	}
 	if len(change.Predecessors) > 0 {
-		list, _ := publicapi.NewRosterList(result.ClusterID, version, nodes)
-		result.Endpoints = new(list.WithPredecessors(record.Predecessors))
+		list, _ := publicapi.NewRosterList(result.ClusterID, version, previous.Nodes)
+		result.Endpoints = &adminapi.SuccessorList{EndpointList: list.WithPredecessors(record.Predecessors), SourceChangeCount: previous.Restore.SourceChangeCount}
 	}
 	<-gossipEnded
 	return result, nil
+}
+
+// checkSuccessorIsCurrent refuses unless the keys can no longer change under catalog, and are those at restoredCount.
+func (s *Service) checkSuccessorIsCurrent(ctx context.Context, catalog api.Catalog, restoredCount wire.ChangeCount) error {
+	const advice = `make a backup of the frozen cluster, restore it with --delete-extra-keys, and repeat "shiftkv cluster succeed". ` +
+		"To make the remaining keys unreadable instead, add --accept-data-loss"
+	if !catalog.Succession.IsFrozen {
+		return adminapi.ErrRefused.WithDetail("the cluster is not frozen, so it may have writes that its successor lacks: freeze it, %s", advice)
+	}
+	var changeCount atomic.Uint64
+	var silentShardCount atomic.Int64
+	visitShards(1, s.Genesis.ShardCount, func(shard wire.ShardID) {
+		version, err := s.getFrozenVersion(ctx, shard, catalog.Version)
+		if changeCount.Add(uint64(version)); err != nil {
+			silentShardCount.Add(1)
+		}
+	})
+	switch {
+	case silentShardCount.Load() > 0:
+		return adminapi.ErrRefused.WithDetail("%d shards did not confirm that the successor has their keys: repeat the command when they are available, "+
+			"or add --accept-data-loss", silentShardCount.Load())
+	case restoredCount == 0:
+		return adminapi.ErrRefused.WithDetail(`the successor may lack changes, because the file has no source_change_count. It is not from "shiftkv cluster succeed", `+
+			"or the restore has kept extra keys, or was from a point in time, a salvage or a backup of an earlier release: %s", advice)
+	case restoredCount != wire.ChangeCount(changeCount.Load()):
+		return adminapi.ErrRefused.WithDetail("the successor may lack changes, because keys have changed here since its backup started: %s", advice)
+	}
+	return nil
+}
+
+// getFrozenVersion completes the freeze of catalogVersion in shard, and returns its version counter.
+func (s *Service) getFrozenVersion(ctx context.Context, shard wire.ShardID, catalogVersion wire.Version) (wire.Version, error) {
+	if err := s.updateMetadata(ctx, shard, &wire.CatalogFloor{CatalogVersion: catalogVersion}); err != nil {
+		return 0, err
+	}
+	status, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(api.ShardStatus, error)) {
+		operations.GetShardStatus(shard, done)
+	})
+	return status.Version, err
 }
 
 func planSuccession(catalog api.Catalog, ownID string, change adminapi.SuccessionChange) (record wire.Succession, err error) {
@@ -55,10 +102,7 @@ func planSuccession(catalog api.Catalog, ownID string, change adminapi.Successio
 	case change.Freeze != nil && change.Successor != nil, hasPredecessors && (change.Freeze != nil || change.Successor != nil):
 		err = publicapi.ErrMalformedRequest.WithDetail("expected only one of freeze, predecessors and successor")
 	case change.Successor != nil:
-		err = setSuccessor(&record, ownID, *change.Successor)
-		if err == nil && !catalog.Succession.IsFrozen && !change.AcceptsDataLoss {
-			err = adminapi.ErrRefused.WithDetail("the cluster is not frozen, so it may have writes that its successor lacks: freeze it and make a last backup, or add --accept-data-loss")
-		}
+		err = setSuccessor(&record, ownID, change.Successor.EndpointList)
 	case record.IsRetired() && (hasPredecessors || change.Freeze != nil && !*change.Freeze):
 		err = newRetiredError(record)
 	case hasPredecessors:

@@ -25,6 +25,8 @@ func (c *clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sink := metricSink(metrics)
 	sink.addFlag("relocation_paused", "1 if relocation is paused.", status.IsRelocationPaused)
+	sink.addFlag("frozen", "1 if the cluster refuses writes until it is unfrozen.", status.Succession.IsFrozen && !status.Succession.IsRetired())
+	sink.addFlag("retired", "1 if the cluster sends its clients to a successor.", status.Succession.IsRetired())
 	sink.addGauge("active_format", "The newest format that this node knows to be finalized.", float64(status.Formats.Active))
 	sink.addGauge("program_format", "The newest format that this node's program runs.", float64(status.Formats.Newest))
 	sink.addGauge("clock_error_seconds", "How far this node's wall clock is ahead of the majority's.", status.ClockError.Seconds())

@@ -43,7 +43,7 @@ var bulkRoutes = map[string]map[string]bulkRoute{
 	publicapi.TokenSnapshotPath: {http.MethodGet: {"other", wire.RoleAdmin | wire.RoleBackup, []string{"after", "omit_tokens"}, (*Handler).serveTokenSnapshot}},
 	publicapi.RestorePath: {
 		http.MethodGet:  {"other", wire.RoleAdmin, nil, (*Handler).serveRestoreRun},
-		http.MethodPost: {"other", wire.RoleAdmin, []string{"generation", "time", "id", "job", "phase", "previous", "delete_extra_keys", "source"}, (*Handler).serveUpdateRestoreRun},
+		http.MethodPost: {"other", wire.RoleAdmin, []string{"generation", "time", "id", "job", "phase", "previous", "delete_extra_keys", "source", "source_change_count"}, (*Handler).serveUpdateRestoreRun},
 	},
 	publicapi.SalvagePath: {
 		http.MethodGet:  {"other", wire.RoleAdmin, []string{"shard", "start"}, (*Handler).serveLossCheck},

@@ -37,7 +37,7 @@ func (handler *Handler) getGeneration(shard wire.ShardID) (publicapi.GenerationR
 	return publicapi.GenerationResponse{
 		Generation: new(uint64(status.Version.GetGeneration())), IsRestoring: status.IsRestoring,
 		IsReset: status.IsRestoring && admin.IsResetGeneration(status.Epoch, status.Version), NewestWriteTime: status.NewestWriteTime,
-		WriteIDFloor: status.WriteIDFloor,
+		WriteIDFloor: status.WriteIDFloor, Version: uint64(status.Version),
 	}, err
 }
 

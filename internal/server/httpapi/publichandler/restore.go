@@ -3,6 +3,7 @@ package publichandler
 import (
 	"cmp"
 	"context"
+	"strconv"
 	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -57,6 +58,10 @@ func (handler *Handler) serveUpdateRestoreRun(request *listener.Request, token w
 		if err != nil {
 			query.recordMalformed("invalid source: %v", err)
 		}
+		sourceChangeCount, err := strconv.ParseUint(cmp.Or(query.values.Get("source_change_count"), "0"), 10, 64)
+		if err != nil {
+			query.recordMalformed("source_change_count must be an unsigned integer of 64 bits")
+		}
 		if query.problem != nil {
 			return listener.NewProblemResponse(query.problem)
 		}
@@ -64,9 +69,12 @@ func (handler *Handler) serveUpdateRestoreRun(request *listener.Request, token w
 			switch {
 			case change.generation > record.MaxGeneration && query.values.Get("previous") == describeRestoreRun(*record).GetRevision():
 				record.Generation, record.RunID, record.Job, record.Phase = change.generation, runID, job, phase
-				record.SourceIDs = strings.Join(sourceIDs, " ")
+				record.SourceIDs, record.SourceChangeCount = strings.Join(sourceIDs, " "), 0
 				record.RaiseGeneration(change.generation, change.clusterTime)
 			case change.generation == record.Generation && runID == record.RunID && (record.Phase != wire.RestoreEnded || phase == wire.RestoreEnded):
+				if record.Phase < wire.RestoreOpening && phase == wire.RestoreOpening {
+					record.SourceChangeCount = wire.ChangeCount(sourceChangeCount)
+				}
 				record.AdvancePhase(phase, deletesExtraKeys)
 			default:
 				return publicapi.ErrPreconditionFailed.WithDetail("the restore in generation %d has ended, or another restore has started or advanced", change.generation)

@@ -1,0 +1,121 @@
+package integration
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const staleSuccessorMessage = "the successor may lack changes"
+
+func (c *testCluster) requireMetrics(samples ...string) {
+	c.t.Helper()
+	_, body := sendRequest(http.MethodGet, c.getAdminURL(0)+"/metrics", c.token, "")
+	for _, sample := range samples {
+		requireContains(c.t, body, "\n"+sample+"\n")
+	}
+}
+
+func TestRetirementRefusesASuccessorThatLacksChanges(t *testing.T) {
+	t.Parallel()
+	old := startCluster(t, 1)
+	requirePut(t, old.getURL(0), old.token, "withdrawn", "v")
+	old.runCommand("cluster freeze")
+	successor, backup := old.startRestoredCluster(), old.getPath("cluster.backup")
+	old.runCommand("cluster unfreeze")
+	requirePut(t, old.getURL(0), old.token, "late", "v")
+	old.runDataCommand("delete withdrawn")
+	old.runCommand("cluster freeze")
+	old.startCommand(old.token, "cluster retire "+successor.succeed(old)).requireExit(t, 1, staleSuccessorMessage)
+	requireValue(t, old.getURL(0), "late", "v")
+	old.requireMetrics("shiftkv_frozen 1", "shiftkv_retired 0")
+
+	// This restore keeps the withdrawn key.
+	old.runDataCommand("backup create " + backup)
+	successor.runDataCommand("backup restore --overwrite " + backup)
+	old.startCommand(old.token, "cluster retire "+successor.succeed(old)).requireExit(t, 1, staleSuccessorMessage)
+
+	successor.runDataCommand("backup restore --delete-extra-keys " + backup)
+	for range 2 {
+		old.runCommand("cluster retire " + successor.succeed(old))
+	}
+	old.requireMetrics("shiftkv_frozen 0", "shiftkv_retired 1")
+	requireValue(t, successor.getURL(0), "late", "v")
+	requireStatus(t, http.StatusNotFound, http.MethodGet, successor.getURL(0)+"/v1/kv/withdrawn", "")
+}
+
+func TestRetirementNeedsAnArchiveThatHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	old, successor := startCluster(t, 1), startCluster(t, 1)
+	archive := old.getPath("archive")
+	archiveValue := func(value string) {
+		follower := old.startDataCommand(old.token, "backup follow "+archive)
+		waitUntil(t, "the archive has the value "+value, func() bool {
+			history := startProcess(t, "backup", "history", archive, "key")
+			<-history.exited
+			return strings.Contains(history.stdout.String(), value)
+		})
+		waitForArchive(t, archive)
+		follower.stop(t)
+	}
+	requirePut(t, old.getURL(0), old.token, "key", "first")
+	archiveValue("first")
+	requirePut(t, old.getURL(0), old.token, "key", "second")
+	old.runCommand("cluster freeze")
+	successor.runDataCommand("backup restore " + archive)
+	old.startCommand(old.token, "cluster retire "+successor.succeed(old)).requireExit(t, 1, staleSuccessorMessage)
+
+	archiveValue("second")
+	successor.runDataCommand("backup restore --overwrite " + archive)
+	old.runCommand("cluster retire " + successor.succeed(old))
+	requireValue(t, successor.getURL(0), "key", "second")
+}
+
+// sendToPausedNode returns a function that waits for the whole response to a GET.
+func (c *testCluster) sendToPausedNode(slot int, target string) (readBody func() string) {
+	connection, err := net.Dial("tcp", strings.TrimPrefix(c.getURL(slot), "http://"))
+	requireNoError(c.t, err)
+	c.t.Cleanup(func() { _ = connection.Close() })
+	_, err = fmt.Fprintf(connection, "GET %s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\n\r\n", target, c.token)
+	requireNoError(c.t, errors.Join(err, connection.SetDeadline(time.Now().Add(testTimeout))))
+	return func() string {
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		requireNoError(c.t, err)
+		body, err := io.ReadAll(response.Body)
+		requireNoError(c.t, errors.Join(err, response.Body.Close()))
+		return string(body)
+	}
+}
+
+func TestNodeThatMissedTheRetirementServesNoKey(t *testing.T) {
+	t.Parallel()
+	const pausedSlot, key = 4, "withdrawn"
+	old := startCluster(t, pausedSlot+1)
+	requirePut(t, old.getURL(0), old.token, key, key)
+	requireValue(t, old.getURL(pausedSlot), key, key)
+	old.runCommand("cluster freeze")
+	successor := old.startRestoredCluster()
+	listPath := successor.succeed(old)
+	pausedProcess := old.nodes[pausedSlot].command.Process
+	requireNoError(t, pausedProcess.Signal(syscall.SIGSTOP))
+	old.runCommand("cluster retire " + listPath)
+	successor.runDataCommand("delete " + key)
+
+	bodyReaders := map[string]func() string{}
+	for _, target := range []string{"/v1/kv/" + key, "/v1/keys", "/v1/watch?key=" + key, "/v1/changes"} {
+		bodyReaders[target] = old.sendToPausedNode(pausedSlot, target)
+	}
+	requireNoError(t, pausedProcess.Signal(syscall.SIGCONT))
+	for target, readBody := range bodyReaders {
+		if body := readBody(); strings.Contains(body, key) {
+			t.Errorf("GET %s returned a key that the successor has deleted: %s", target, body)
+		}
+	}
+}
