@@ -44,7 +44,7 @@ These are the misses 5, 10 and 15 s after that, with one seed and a link that is
 | Without the sign of slow handshakes | 70; 49; 26% |
 | Without cancelling a winner's loss | 68; 28; 1% |
 | Without the limit of doubling | 69; 27; 0% |
-| **Chosen:** timeouts do not count as slow answers, and one slow handshake suffices | 79; 24; 0% |
+| **Chosen:** timeouts do not count as slow answers, and one slow handshake suffices | 76; 24; 0% |
 
 No variant kept the first 5 s from missing over 90%, with 8 to 10 dials for each read. A link that is 40% full did not recover in 15 s with any variant that I ran there.
 
