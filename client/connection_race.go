@@ -34,12 +34,16 @@ func (call *call) openConnection(first *endpoint, attempt *reply, timeout time.D
 	mutex.Lock()
 	race.startDial(first, cause)
 	mutex.Unlock()
-	timer := time.NewTimer(hedging.ConnectionRaceDelay)
+	dialedAt, timer := call.client.getTime(), time.NewTimer(hedging.ConnectionRaceDelay)
 	defer timer.Stop()
+	// A node whose connections have worked is as likely to be slow as to be blocked, which the hedges cover.
+	if cause == calltrace.DialAllBusy || cause == calltrace.DialAfterExpiry {
+		timer.Stop()
+	}
 	for pendingCount := 1; ; {
 		select {
 		case <-timer.C:
-			pendingCount += race.startRacers()
+			pendingCount += race.startRacers(dialedAt)
 		case result := <-race.results:
 			mutex.Lock()
 			isWinner := result.endpoint == race.winner
@@ -51,14 +55,14 @@ func (call *call) openConnection(first *endpoint, attempt *reply, timeout time.D
 	}
 }
 
-func (race *connectionRace) startRacers() (count int) {
+func (race *connectionRace) startRacers(dialedAt time.Duration) (count int) {
 	call, client := race.call, race.call.client
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	if race.winner != nil || !call.isCurrentAttempt(race.attempt) {
 		return 0
 	}
-	urls := call.policy.StartConnectionRace(client.getTime())
+	urls := call.policy.StartConnectionRace(dialedAt, client.getTime())
 	for _, url := range urls {
 		race.startDial(client.getEndpoint(url), calltrace.DialRace)
 	}

@@ -63,3 +63,17 @@ func TestClientRacesNoConnectionAfterAReadWithoutAnswer(t *testing.T) {
 		}
 	})
 }
+
+// The second of two overlapping reads needs another connection to the node of the first.
+func TestClientRacesNoConnectionToANodeThatHasOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startFakeNetwork(t, 100, func(receivedRequest) behaviour { return respondAfter(50*millisecond, sendValue) })
+		var dialCount atomic.Int32
+		network.getDialDelay = func(int) time.Duration {
+			return time.Duration(min(dialCount.Add(1)-1, 1)) * 200 * millisecond
+		}
+		if latencies := network.runReads(2, 10*millisecond); len(latencies) != 2 || dialCount.Load() != 2 {
+			t.Errorf("the reads took %v and %d dials, expected two answers and two dials", latencies, dialCount.Load())
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/calltrace"
 	"github.com/jorvik-press/shiftkv/internal/contract/failover"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
@@ -76,7 +77,7 @@ func (endpoint *endpoint) exchangeRequest(call *call, reply *reply, connection n
 	}
 	if !stopAbort() || err != nil || httpRequest.ConnectionClose() || httpResponse.ConnectionClose() || httpResponse.StatusCode() == fasthttp.StatusSwitchingProtocols {
 		_ = connection.Close()
-		endpoint.pool.recordFailure()
+		endpoint.pool.setEmptyCause(calltrace.DialAfterFailure)
 	} else {
 		endpoint.pool.releaseConnection(connection)
 	}
@@ -126,7 +127,10 @@ func (endpoint *endpoint) acquireConnection(call *call, attempt *reply, timeout 
 	}
 	opened := call.openConnection(endpoint, attempt, timeout, cause)
 	if opened.err != nil || opened.endpoint != endpoint {
-		endpoint.pool.recordFailure()
+		endpoint.pool.setEmptyCause(calltrace.DialAfterFailure)
+	}
+	if opened.err == nil {
+		opened.endpoint.pool.setEmptyCause(calltrace.DialAllBusy)
 	}
 	if opened.err != nil || !call.isStopped() {
 		return opened

@@ -22,7 +22,7 @@ type connectionPool struct {
 	// timer is not nil while it is pending.
 	timer    *time.Timer
 	isClosed bool
-	// emptyCause describes the last dial or removal of a connection.
+	// emptyCause describes the last dial or removal of a connection. It is empty until a dial has ended.
 	emptyCause calltrace.DialCause
 }
 
@@ -37,20 +37,18 @@ func (pool *connectionPool) takeConnection() (net.Conn, calltrace.DialCause) {
 	defer pool.mutex.Unlock()
 	count := len(pool.idle)
 	if count == 0 {
-		cause := cmp.Or(pool.emptyCause, calltrace.DialNewNode)
-		pool.emptyCause = calltrace.DialAllBusy
-		return nil, cause
+		return nil, cmp.Or(pool.emptyCause, calltrace.DialNewNode)
 	}
 	connection := pool.idle[count-1].Conn
 	pool.idle, pool.emptyCause = slices.Delete(pool.idle, count-1, count), calltrace.DialAllBusy
 	return connection, ""
 }
 
-// recordFailure follows a failed dial, or the close of a connection that cannot carry another request.
-func (pool *connectionPool) recordFailure() {
+// setEmptyCause follows a dial, or the close of a connection that cannot carry another request.
+func (pool *connectionPool) setEmptyCause(cause calltrace.DialCause) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	pool.emptyCause = calltrace.DialAfterFailure
+	pool.emptyCause = cause
 }
 
 func (pool *connectionPool) releaseConnection(connection net.Conn) {

@@ -61,6 +61,29 @@ No variant kept the first 5 s from missing over 90%, with 8 to 10 dials for each
 
 The chosen client needs one more sign after a slow decline than the third row, because a flooded node's retransmission looks the same. At 1,600, even the last row tips without a surge, and does not recover.
 
+## Real processes
+
+`insider-slow-links.yaml`, shortened to an attack of 25 s, ran with the old and the new policy on the same nodes, three times each and alternately, with four clusters at once on 32 cores.
+The new policy lacked the rules of the next section. 18 of the 21 complete runs were invalid by their lag, and the host took more time from the old policy's runs.
+
+| Packets a second for each node: its link; the clients' | Misses before | After |
+|---|---|---|
+| 1,700; 450 | 85,557; 110,252; one run did not end | 58,473; two did not complete their first rotation |
+| 1,900; 450 | 45,720; 59,900; 110,911 | 14,875; 46,812; 47,808 |
+| 2,400; 600, and three times the reads for 3 s | 33,547; 40,998; 48,387 | 29,925; 32,281; 33,143 |
+| 4,000; 500, and the same surge | 36,749; 60,233; 62,899 | 43,670; 44,854; 48,136 |
+
+**Every run collapsed.** The new policy misses less in the median, and recovers from the surge at 2,400 within 25 s. When only the clients' link is full, it still missed about 40% after 30 s in all three runs, and the old one recovered once.
+
+## 4,096 real nodes
+
+The next run at the full size, at `119ea528` with 50 million keys and a block, had the first five fixes, the new pool and changes of the nodes. It had no storm, at a steal of 6.2%, so the clients' share of that gain is unknown.
+29 generators kept their schedule. They missed 184 of 21.5 million reads, nearly all of them errors for 11 keys from before the cutoff. Nine did not, each in steps in which its host took about a quarter of its time or more.
+
+The client made those stalls worse: a generator's dials rose from 2,000 to 25,000 or more in 5 s, and over half were racers. So it no longer races a connection to a node that already has one, or had one that expired, or after a late timer.
+A read of an unreachable key made 16 attempts, and now makes 9, because a node's error after its whole timeout narrows the last round. **No real run has measured these three rules.**
+One racer instead of three for a client with history made `step-1s` miss on 3 of 6 seeds, and two racers on 1 of 8.
+
 ## What failed
 
 - **Permits for late answers,** so that a withheld read ends the throttle. `slow-link-recovery` then collapsed on 2 to 6 of 6 seeds. A probe at 1.2 s instead of 1.6 s was in a variant that collapsed on 3 of 3.

@@ -31,7 +31,7 @@ func TestConcurrentRecordsRoundTrip(t *testing.T) {
 	expected := make([]Operation, 4000)
 	var group sync.WaitGroup
 	for index := range expected {
-		operation := Operation{1, 2, 3, 4, 5, 6, KeyIndex(index), Kind(index % 3), ConditionIfAbsent, OutcomeSaved, PhaseFlood, 14}
+		operation := Operation{1, 2, 3, 4, 5, 6, KeyIndex(index), Kind(index % 3), ConditionIfAbsent, OutcomeSaved, PhaseFlood, 14, 0}
 		expected[index] = operation
 		group.Go(func() {
 			if !operation.IsWrite() {

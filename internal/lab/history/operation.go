@@ -123,6 +123,8 @@ type Operation struct {
 	Phase           Phase
 	// ClientZone is the index of the client's zone, below 16. It is 0 in a run without zones.
 	ClientZone uint8
+	// Machine is the index of the machine that sent the operation. A history file does not store it.
+	Machine uint16
 }
 
 // IsWrite reports whether the operation is a put or a delete.

@@ -39,9 +39,7 @@ func MergeDirectories(directories []Directory) (report.Input, error) {
 	input.ClockError = getClockError(records)
 	input.ExtraGates = append(input.ExtraGates, buildHarnessGate(records))
 	input.Datagrams = report.DatagramCounts{}
-	var historyPaths []string
 	for _, directory := range directories {
-		historyPaths = append(historyPaths, directory.ListHistoryPaths()...)
 		tornCount, err := directory.visitSamples(input.Datagrams, func(sample report.Sample) { input.Samples = append(input.Samples, sample) })
 		if err != nil {
 			return report.Input{}, err
@@ -52,14 +50,23 @@ func MergeDirectories(directories []Directory) (report.Input, error) {
 			return report.Input{}, err
 		}
 		input.Series = append(input.Series, machine)
+		operations, err := history.ReadFiles(directory.ListHistoryPaths()...)
+		if err != nil {
+			return report.Input{}, err
+		}
+		for index := range operations {
+			operations[index].Machine = uint16(machine.Machine)
+		}
+		if input.Operations == nil {
+			input.Operations = operations
+		} else {
+			input.Operations = append(input.Operations, operations...)
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		if counts[name] != 0 {
 			input.Measurements = append(input.Measurements, report.Measurement{Name: name, Value: counts[name]})
 		}
-	}
-	if input.Operations, err = history.ReadFiles(historyPaths...); err != nil {
-		return report.Input{}, err
 	}
 	if keys, shardCount := (keyspace.Keyspace{Seed: input.Seed}), records[0].ShardCount; shardCount > 0 {
 		input.GetShard = func(key history.KeyIndex) wire.ShardID { return wire.GetShard(keys.GetName(key), shardCount) }

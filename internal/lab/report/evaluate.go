@@ -22,7 +22,7 @@ func Evaluate(input Input) Report {
 	report := Report{
 		Scenario: input.Scenario, Seed: input.Seed, NodeCount: input.NodeCount, Parameters: input.Parameters,
 		IsControl: input.IsControl, Measurements: slices.Clone(input.Measurements), Status: StatusPassed,
-		Validity: decideValidity(&input), Followers: input.Followers, Series: input.Series,
+		Validity: decideValidity(&input), Followers: input.Followers,
 	}
 	if input.Checked == nil {
 		input.Checked, input.OperationCount = new(CheckPartition(input)), len(input.Operations)
@@ -34,6 +34,7 @@ func Evaluate(input Input) Report {
 	}
 	e := evaluation{&input, &schedule, input.Checked.Traffic, newClusterLoad(&input, &schedule), &report}
 	report.Start = schedule.span.Start
+	report.Series = e.traffic.PostCutoffMisses.extendSeries(input.Series)
 	report.Traffic = e.traffic.summarize()
 	report.Load = e.load.summarize(&input, &schedule, e.traffic)
 	report.SlowReads = countSlowReads(&input, &schedule, e.load.nodes)

@@ -118,9 +118,12 @@ func (r *Report) formatMachines() string {
 	var text strings.Builder
 	rows, whole := r.buildSeriesRows(1), r.buildSeriesRows(r.countSteps())[0]
 	generators := generatorRole.sortMachines(whole, func(index int) float64 { return countMisses(whole.machines[index]) })
-	generatorRole.writeMachineTable(&text, "Each generator", whole, generators, []string{"machine", "lag_ms", "misses", "first_cause"}, func(index int) []string {
+	generatorRole.writeMachineTable(&text, "Each generator", whole, generators, []string{"machine", "lag_ms", "misses", "A1_misses", "first_cause"}, func(index int) []string {
 		machine, counts := r.Series[index], whole.machines[index]
-		return []string{strconv.Itoa(machine.Machine), fmt.Sprint(machine.GeneratorLag.Milliseconds()), formatCompactly(countMisses(counts)), cmp.Or(formatCauses(counts, 1), "none")}
+		return []string{
+			strconv.Itoa(machine.Machine), fmt.Sprint(machine.GeneratorLag.Milliseconds()),
+			formatCompactly(countMisses(counts)), formatCompactly(counts[postCutoffMissName]), cmp.Or(formatCauses(counts, 1), "none"),
+		}
 	})
 	getMissCount := func(row seriesRow, index int) float64 {
 		return row.total["first_machine."+strconv.Itoa(r.Series[index].Machine)]
@@ -193,6 +196,9 @@ func (r *Report) formatMissCauses() (text string) {
 			wasOnSchedule = isOnSchedule
 		}
 	}
-	return text + fmt.Sprintf("on schedule only, which decides no gate: %.0f of %.0f reads missed at the %d generators within the lag limit, "+
-		"and %.0f of %.0f in each generator's steps of 5 s within it\n", countMisses(wholeRuns), countReads(wholeRuns), generatorCount, countMisses(steps), countReads(steps))
+	describeMisses := func(counts series.Counts) string {
+		return fmt.Sprintf("%.0f of %.0f reads missed (%.0f of post-cutoff keys, as in A1)", countMisses(counts), countReads(counts), counts[postCutoffMissName])
+	}
+	return text + fmt.Sprintf("on schedule only, which decides no gate: at the %d generators within the lag limit, %s; in each generator's steps of 5 s within it, %s\n",
+		generatorCount, describeMisses(wholeRuns), describeMisses(steps))
 }

@@ -51,6 +51,7 @@ func (c *trafficCounts) mergeCounts(other *trafficCounts) {
 	for _, missed := range other.ShardMisses {
 		c.ShardMisses.addMisses(missed)
 	}
+	c.PostCutoffMisses.addCounts(other.PostCutoffMisses)
 	c.OperationCount += other.OperationCount
 	c.SuccessCount += other.SuccessCount
 	c.SavedCount += other.SavedCount

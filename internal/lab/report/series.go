@@ -30,6 +30,39 @@ type MachineSeries struct {
 	Steps        []series.Step `json:"steps"`
 }
 
+// postCutoffMissName counts the misses of A1, which only the check of the whole history can tell from those of exposed keys.
+const postCutoffMissName = "read.missed_post_cutoff"
+
+// missesByStep counts by machine index, and then by step index.
+type missesByStep map[int]map[int64]int
+
+func (m missesByStep) addMiss(machine int, endedAt history.Time) {
+	m.addCounts(missesByStep{machine: {series.GetStepIndex(endedAt): 1}})
+}
+
+func (m missesByStep) addCounts(other missesByStep) {
+	for machine, counts := range other {
+		if m[machine] == nil {
+			m[machine] = map[int64]int{}
+		}
+		for index, count := range counts {
+			m[machine][index] += count
+		}
+	}
+}
+
+// extendSeries returns a copy of machines with further steps, which count postCutoffMissName.
+func (m missesByStep) extendSeries(machines []MachineSeries) (extended []MachineSeries) {
+	for _, machine := range machines {
+		machine.Steps = slices.Clip(machine.Steps)
+		for _, index := range slices.Sorted(maps.Keys(m[machine.Machine])) {
+			machine.Steps = append(machine.Steps, series.Step{Index: index, Counts: series.Counts{postCutoffMissName: float64(m[machine.Machine][index])}})
+		}
+		extended = append(extended, machine)
+	}
+	return extended
+}
+
 // IsAttacked reports whether node was blocked or flooded at any time of interval.
 func (i *Input) IsAttacked(node wire.NodeID, interval Interval) bool {
 	return slices.ContainsFunc(i.Faults, func(fault Fault) bool {
@@ -133,6 +166,7 @@ func (r *Report) listReadColumns() []seriesColumn {
 		{"worst_p50_ms", func(row seriesRow) string { return getMaximum(r.Timeline.ReadP50, row) }},
 		{"worst_p99_ms", func(row seriesRow) string { return getMaximum(r.Timeline.ReadP99, row) }},
 		{"misses", func(row seriesRow) string { return formatCompactly(countMisses(row.total)) }},
+		{"A1_misses", func(row seriesRow) string { return formatCompactly(row.total[postCutoffMissName]) }},
 		{"generators_with_misses", func(row seriesRow) string {
 			return strconv.Itoa(len(slices.DeleteFunc(slices.Clone(row.machines), func(counts series.Counts) bool { return countMisses(counts) == 0 })))
 		}},

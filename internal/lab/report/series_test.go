@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/series"
 )
 
@@ -25,18 +26,35 @@ func TestTablesAttributeMissesToCausesGeneratorsAndMachines(t *testing.T) {
 		}, calm, calm)},
 	}}
 	report.Series[1].Steps[1].Notes = []string{"a note"}
+	report.Series = missesByStep{1: {1: 1}, 2: {1: 200}}.extendSeries(report.Series)
 	text := strings.Join(strings.Fields(report.formatMissCauses()+report.formatSeries(1)+report.formatMachines()), " ")
 	for _, expected := range []string{
 		"saw them: warm/generator 300, warm/silent+budget 2",
-		"2 of 4000 reads missed at the 1 generators within the lag limit, and 2 of 6000 in each",
-		"5 400 0 0 302 2 15 0 10 400",
+		"at the 1 generators within the lag limit, 2 of 4000 reads missed (1 of post-cutoff keys",
+		"within it, 2 of 6000 reads missed (1 of",
+		"5 400 0 0 302 201 2 15 0 10 400",
 		"s first retry 0 1000 0 5 500 400 10",
-		"2 1000 300 warm/generator 300",
+		"2 1000 300 200 warm/generator 300",
 		"0 2 5 2 60",
 		"5 s, machine 1: a note",
 	} {
 		if !strings.Contains(text, expected) {
 			t.Errorf("%q is not in %q", expected, text)
 		}
+	}
+}
+
+func TestPostCutoffMissesAreCountedForTheirGenerator(t *testing.T) {
+	input := buildInput(testNodeCount, nil)
+	input.Series = []MachineSeries{{Machine: 0}, {Machine: 1}}
+	for index := range input.Operations {
+		if read := &input.Operations[index]; !read.IsWrite() && read.IsLegitimate() && index%100 == 0 {
+			read.Machine, read.Outcome, read.Value, read.Version = 1, history.OutcomeError, 0, 0
+		}
+	}
+	report := Evaluate(input)
+	machines, traffic := report.buildSeriesRows(report.countSteps())[0].machines, report.Traffic
+	if count := int(machines[1][postCutoffMissName]); count != traffic.PostCutoff.MissCount || count == 0 || count == traffic.AllReads.MissCount || len(machines[0]) > 0 {
+		t.Errorf("the machines have %v, expected %d of %d misses at machine 1", machines, traffic.PostCutoff.MissCount, traffic.AllReads.MissCount)
 	}
 }

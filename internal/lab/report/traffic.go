@@ -53,7 +53,9 @@ type trafficCounts struct {
 	oldKeyMisses         map[history.KeyIndex]int
 	FrequentKeyMissCount int
 	ShardMisses          missesByShard
-	hasMissedKey         map[history.KeyIndex]bool
+	// PostCutoffMisses counts by machine, and by the index of the step in which each read ended.
+	PostCutoffMisses missesByStep
+	hasMissedKey     map[history.KeyIndex]bool
 }
 
 func (c *trafficCounts) listSeries() []**latencySeries {
@@ -69,7 +71,7 @@ func countTraffic(input *Input, schedule *schedule) *trafficCounts {
 		FloodReads: make([]float64, schedule.secondCount), Goodput: make([]float64, schedule.secondCount),
 		FineGoodput: make([]float64, schedule.secondCount*goodputBinsPerSecond),
 		Outcomes:    map[string]int{}, oldKeyMisses: map[history.KeyIndex]int{},
-		ShardMisses: missesByShard{}, hasMissedKey: map[history.KeyIndex]bool{}, Zones: newZoneCounts(input, schedule),
+		ShardMisses: missesByShard{}, PostCutoffMisses: missesByStep{}, hasMissedKey: map[history.KeyIndex]bool{}, Zones: newZoneCounts(input, schedule),
 	}
 	for _, series := range counts.listSeries() {
 		*series = newLatencySeries(schedule.secondCount)
@@ -130,7 +132,9 @@ func (c *trafficCounts) addOperation(input *Input, operation *history.Operation,
 	}
 	switch {
 	case writes.hasPostCutoffAck && writes.postCutoffAck < scheduled:
-		c.PostCutoff.add(measured)
+		if c.PostCutoff.add(measured); measured.isMiss {
+			c.PostCutoffMisses.addMiss(int(operation.Machine), operation.Return)
+		}
 		return
 	case writes.isPresent || !writes.hasPreCutoffAck && int(operation.Key) < input.PreloadedKeyCount:
 		c.PreCutoff.add(measured)

@@ -18,8 +18,8 @@ const (
 	firstWideRound = 4
 	// From maxQueueScore on, a round has one attempt. Wide rounds are for silent nodes, and would only lengthen a queue. Each sign
 	// of a queue scores by how rarely an attack on a few nodes causes it.
-	maxQueueScore                                                             = 3
-	slowAnswersScore, lateRefusalScore, slowDeclineScore, slowConnectionScore = 1, 1, 2, 3
+	maxQueueScore                                                                             = 3
+	slowAnswersScore, lateRefusalScore, slowDeclineScore, slowConnectionScore, lateErrorScore = 1, 1, 2, 3, 3
 	// A TCP handshake or a decline takes one round trip. After slowRoundTrip, the last wide round could bring no answer within 2 s.
 	slowRoundTrip = 250 * time.Millisecond
 	// freeIntervalGrowth lengthens the interval between free attempts after a sign of an overload.

@@ -5,7 +5,8 @@ const synPacketCount, resetPacketCount = 2, 1
 
 // openConnection calls done with the node of the first TCP connection that opens for an attempt, or never.
 func (r *modelRun) openConnection(read *modelRead, index int, done func(name string)) {
-	isConnected := false
+	isConnected, dialedAt := false, r.now
+	_, isKnown := read.client.idleCounts[read.call.attempts[index].node]
 	dialNode := func(name string) {
 		if read.isMeasured {
 			r.dialCount++
@@ -30,8 +31,8 @@ func (r *modelRun) openConnection(read *modelRead, index int, done func(name str
 				if name, isFound := read.call.OpenSpare(r.now); isFound {
 					r.openSpare(read, name)
 				}
-			case !isConnected:
-				for _, name := range read.call.StartConnectionRace(r.now) {
+			case !isConnected && (!isKnown || r.poolCount > 0):
+				for _, name := range read.call.StartConnectionRace(dialedAt, r.now) {
 					dialNode(name)
 				}
 			}

@@ -14,10 +14,11 @@ const (
 	RacersPerCall = 3
 )
 
-// StartConnectionRace returns further nodes to connect to, once for each call. The owner calls it for an attempt that has had
-// no connection for ConnectionRaceDelay, sends the request only on the first TCP connection that opens, and closes the others.
-func (c *Call) StartConnectionRace(now time.Duration) (nodes []string) {
-	if c.hasRaced || c.round > lastEarlyRound || c.suspectsOverload(now) {
+// StartConnectionRace returns further nodes to connect to, once for each call. The owner calls it ConnectionRaceDelay after dialedAt,
+// if it has no connection yet and no sign that the attempt's node accepts any. It sends the request only on the first TCP connection
+// that opens, and closes the others. After a late timer, that connection probably waits in the owner's own process.
+func (c *Call) StartConnectionRace(dialedAt, now time.Duration) (nodes []string) {
+	if isLate := now-dialedAt >= ConnectionRaceDelay+minLateness; isLate || c.hasRaced || c.round > lastEarlyRound || c.suspectsOverload(now) {
 		return nil
 	}
 	c.hasRaced = true

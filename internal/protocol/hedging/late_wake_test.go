@@ -24,3 +24,14 @@ func TestLateWakePostponesAHedgeOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestLateTimerStartsNoConnectionRace(t *testing.T) {
+	for lateness, expectedCount := range map[time.Duration]int{0: RacersPerCall, minLateness: 0} {
+		class := NewReadClass()
+		call := NewCall(NewSelector(strings.Split("abcdefgh", ""), rand.New(rand.NewPCG(1, 1))), &class, 0, 0)
+		call.StartAttempt(0)
+		if racers := call.StartConnectionRace(0, ConnectionRaceDelay+lateness); len(racers) != expectedCount {
+			t.Errorf("a timer that was %v late started the racers %v, expected %d", lateness, racers, expectedCount)
+		}
+	}
+}

@@ -83,6 +83,10 @@ func (c *Call) RecordDecline(index int, now time.Duration) {
 // leaves the node only once another node answers, because a lost shard makes every node fail.
 func (c *Call) RecordError(index int, now time.Duration, shard int) {
 	c.markFailed(index, now)
+	// The node has waited for the shard or the copies, and so will the 8 that the call has asked by now.
+	if c.round >= firstWideRound && now-c.attempts[index].startedAt >= slowAnswerLatency {
+		c.queueScore += lateErrorScore
+	}
 	c.hasError, c.shard, c.class.throttle.lastContactAt = true, shard, now
 	c.class.stall.recordResult(now)
 	c.class.wakeWaiters(now, 0)

@@ -12,7 +12,7 @@ const LAST_EARLY_ROUND = 2;
 const FIRST_WIDE_ROUND = 4;
 /** From this score on, a round has one attempt. Each sign of a queue scores by how rarely an attack causes it. */
 const MAX_QUEUE_SCORE = 3;
-const QUEUE_SCORES = { slowAnswers: 1, lateRefusal: 1, slowDecline: 2 };
+const QUEUE_SCORES = { slowAnswers: 1, lateRefusal: 1, slowDecline: 2, lateError: 3 };
 const SLOW_ROUND_TRIP_MS = 250;
 const FREE_INTERVAL_GROWTH = 2.5;
 const FREE_RETRY_INTERVAL_MS = 1000;
@@ -186,6 +186,9 @@ export class CallPolicy {
   /** Counts a response that is no answer and has no Retry-After. `shard` is the one that it names, or zero. */
   recordError(failure: PlannedAttempt, now: number, shard: number): void {
     this.markFailed(failure, now);
+    if (this.round >= FIRST_WIDE_ROUND && now - failure.startedAt >= SLOW_ANSWER_LATENCY_MS) {
+      this.queueScore += QUEUE_SCORES.lateError;
+    }
     [this.errorShard, this.trafficClass.throttle.lastContactAt] = [shard, now];
     this.trafficClass.stall.recordResult(now);
     this.trafficClass.wakeWaiters(now, 0);
