@@ -47,13 +47,28 @@ type watchRun struct {
 }
 
 // datagramTally counts datagrams without decoding each message. It ignores that small messages can share one.
-type datagramTally struct{ totalCount, pollCount, pollByteCount int }
+type datagramTally struct {
+	getTime                              func() time.Duration
+	totalCount, pollCount, pollByteCount int
+	// peakCount is the most messages that one node has received in a burstWindow.
+	peakCount    int
+	window       time.Duration
+	windowCounts []int
+}
+
+const burstWindow = 100 * time.Millisecond
 
 func (d *datagramTally) countMessage(sent simenv.Message) simenv.Verdict {
 	count := max(1, env.GetFragmentCount(len(sent.Payload)))
 	if d.totalCount += count; slices.Contains(pollKinds, sent.Payload[1]) {
 		d.pollCount, d.pollByteCount = d.pollCount+count, d.pollByteCount+len(sent.Payload)
 	}
+	if window := d.getTime() / burstWindow; window != d.window {
+		d.window = window
+		clear(d.windowCounts)
+	}
+	d.windowCounts[sent.To]++
+	d.peakCount = max(d.peakCount, d.windowCounts[sent.To])
 	return simenv.Deliver
 }
 
@@ -133,7 +148,7 @@ func (r *watchRun) countRequests() (counts []int, watches api.WatchStatus) {
 func (r *watchRun) runPhase(name string) (meanCount float64) {
 	set, nodeSeconds := r.followers, float64(r.Config.NodeCount)*watchPhaseDuration.Seconds()
 	set.Delays, set.OpenedCount, set.RefusedCount, set.UnavailableCount, set.SilentCount = sim.DelayHistogram{}, 0, 0, 0, 0
-	r.clientCounts, r.messages = make([]int, r.Config.NodeCount), new(datagramTally)
+	r.clientCounts, r.messages = make([]int, r.Config.NodeCount), &datagramTally{getTime: r.Now, windowCounts: make([]int, r.Config.NodeCount)}
 	clear(set.RequestCounts)
 	r.Network.Filter = r.messages.countMessage
 	startCounts, startWatches := r.countRequests()
@@ -163,9 +178,9 @@ func (r *watchRun) runPhase(name string) (meanCount float64) {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	loadRatio := float64(maxCount*len(r.healthy)) / float64(totalCount)
-	r.t.Logf("%s: %v\n  reads: median %v, %v; load ratio %.2f\n  a node and second: %.0f requests, %.0f datagrams, of which %.0f with %.1f KB for polls; %.1f reads and %.1f resumed keys of followers\n"+
+	r.t.Logf("%s: %v\n  reads: median %v, %v; load ratio %.2f, at most %d messages in 100 ms\n  a node and second: %.0f requests, %.0f datagrams, of which %.0f with %.1f KB for polls; %.1f reads and %.1f resumed keys of followers\n"+
 		"  %d to %d of %d followers current; %d streams opened, %d refused, %d unavailable, %d silent; %d keys a node; heap %d MiB",
-		name, &set.Delays, reads.getQuantile(0.5), *reads, loadRatio, float64(totalCount)/float64(len(r.healthy))/watchPhaseDuration.Seconds(),
+		name, &set.Delays, reads.getQuantile(0.5), *reads, loadRatio, r.messages.peakCount, float64(totalCount)/float64(len(r.healthy))/watchPhaseDuration.Seconds(),
 		float64(r.messages.totalCount)/nodeSeconds, float64(r.messages.pollCount)/nodeSeconds, float64(r.messages.pollByteCount)/nodeSeconds/1000,
 		float64(watches.Reads-startWatches.Reads)/nodeSeconds, float64(watches.ResumedKeys-startWatches.ResumedKeys)/nodeSeconds,
 		minCurrentCount, set.CountCurrent(), len(r.all), set.OpenedCount, set.RefusedCount, set.UnavailableCount, set.SilentCount, watches.KeyCount/len(r.healthy), memory.HeapAlloc>>20)
