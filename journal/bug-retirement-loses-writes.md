@@ -10,7 +10,7 @@ The command checked only that the cluster was frozen at that moment. So the same
 | Compare times | It trusts clocks. |
 | **Chosen:** compare the shards' version counters | Equal counters mean equal keys. |
 
-A backup records the counters from before its first scan, and an archive raises them to the versions of its changes. Their sum is enough, because no counter decreases.
+A backup records the counters from before its first scan, and an archive raises them to the versions of its changes. Their sum is enough, because no counter decreases: every step of an import raises it, whatever its own version, and a restore or a reset starts a new generation.
 The restore stores the sum in the catalog unless it has kept extra keys, `succeed` prints it, and `retire` completes the freeze in each shard before it reads that shard's counter.
 
 An import raises a counter above the version of its keys. So an archive is refused wrongly if that was a shard's last change, and the move then needs a backup file.

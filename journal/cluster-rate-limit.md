@@ -47,6 +47,14 @@ Forwarding does not help under heavy loss, where a fallback often takes the firs
 The first guess, a bucket of one second, overflowed while a refused client waited for its `Retry-After`.
 A sequential writer's median latency was 7.0 ms without a limit and 6.5 ms with one, so the extra round trip is below the noise on loopback. It was not measured across sites.
 
-## Not covered
+## Tokens that a limited token creates
 
-A token that an `admin` token creates has its own buckets. Sharing them would need a seed in the catalog, which an insider can read.
+At first each could have its creator's whole limit, so a stolen `admin` token had no limit in effect.
+
+| Option | Verdict |
+|---|---|
+| They share the creator's buckets | It needs a seed in the catalog, which an insider can read. |
+| A limited token creates no `write` token | A syndicate could no longer manage its newsrooms within a limit. |
+| **Chosen:** their limits add up to at most the creator's | One check at the creation, and nothing on a write's path. |
+
+A thief can still revoke a token and create another, and gets a burst of 2R for each such pair of audited actions.

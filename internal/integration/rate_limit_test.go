@@ -53,3 +53,28 @@ func TestRateLimitCoversTheWholeCluster(t *testing.T) {
 	}
 	requireValue(t, c.getURL(1), fmt.Sprint("imported/", writeCount-1), "v")
 }
+
+func TestCreatedTokensShareTheRateLimitOfTheirCreator(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	syndicate := c.runCommand("token create --role admin,write --rate-limit 10 --holder syndicate")
+	region := strings.TrimSpace(c.startCommand(syndicate, "token create --role admin,write --rate-limit 4 --holder region").requireExit(t, 0, ""))
+	c.startCommand(syndicate, "token create --role admin --rate-limit 10 --holder auditor").requireExit(t, 0, "")
+
+	var creations []*process
+	for index := range 8 {
+		creations = append(creations, c.startCommand(syndicate, fmt.Sprint("token create --role write --rate-limit 3 --holder newsroom-", index)))
+	}
+	createdCount := 0
+	for _, creation := range creations {
+		if <-creation.exited; creation.stdout.String() != "" {
+			createdCount++
+		}
+	}
+	if createdCount != 2 {
+		t.Fatalf("%d concurrent creations with a limit of 3 succeeded, expected 2 for the remaining 6", createdCount)
+	}
+	c.startCommand(region, "token create --role write --rate-limit 1").requireExit(t, 1, "rate limits of 11 in total")
+	c.startCommand(syndicate, "token revoke --holder region").requireExit(t, 0, "")
+	c.startCommand(syndicate, "token create --role write --rate-limit 4").requireExit(t, 0, "")
+}

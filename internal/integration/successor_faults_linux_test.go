@@ -37,15 +37,29 @@ func TestRetirementRefusesASuccessorThatLacksChanges(t *testing.T) {
 	requireValue(t, old.getURL(0), "late", "v")
 	old.requireMetrics("shiftkv_frozen 1", "shiftkv_retired 0")
 
-	// This restore keeps the withdrawn key.
+	// An import's versions are from its start, and so lower than those of the writes since then.
+	old.runCommand("cluster unfreeze")
+	importID := old.runDataCommand("import start")
+	old.runDataCommand("put late v")
+	old.runDataCommand("backup create " + backup)
+	successor.runDataCommand("backup restore --delete-extra-keys " + backup)
+	old.runDataCommand("import --id " + importID + " " + old.writeFile("input.jsonl", `{"key":"imported","value":"v"}`))
+	old.runCommand("cluster freeze")
+	old.startCommand(old.token, "cluster retire "+successor.succeed(old)).requireExit(t, 1, "keys have changed")
+
+	// This restore keeps a key that the old cluster lacks.
+	requirePut(t, successor.getURL(0), successor.token, "withdrawn", "v")
 	old.runDataCommand("backup create " + backup)
 	successor.runDataCommand("backup restore --overwrite " + backup)
 	old.startCommand(old.token, "cluster retire "+successor.succeed(old)).requireExit(t, 1, staleSuccessorMessage)
 
 	successor.runDataCommand("backup restore --delete-extra-keys " + backup)
+	shippedPath := old.writeFile("shipped.json", old.formatList(old))
 	for range 2 {
 		old.runCommand("cluster retire " + successor.succeed(old))
 	}
+	startProcess(t, "get", "late", "--endpoints-file", shippedPath).requireExit(t, 0, "Moved to the successor")
+	startProcess(t, "token", "export", old.getPath("tokens.json"), "--endpoints-file", shippedPath, "--token-file", old.writeFile("token", old.token)).requireExit(t, 0, "The file is final")
 	old.requireMetrics("shiftkv_frozen 0", "shiftkv_retired 1")
 	requireValue(t, successor.getURL(0), "late", "v")
 	requireStatus(t, http.StatusNotFound, http.MethodGet, successor.getURL(0)+"/v1/kv/withdrawn", "")

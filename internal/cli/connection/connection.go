@@ -68,6 +68,8 @@ type Settings struct {
 	ClusterID string
 	Timeout   time.Duration
 
+	// namedList, unless nil, is the content of --endpoints-file, even if Endpoints are those of a successor.
+	namedList            *client.EndpointList
 	getToken             func() (string, error)
 	onSuccessor          func(*client.EndpointList)
 	getAdminNodes        func() ([]*adminNode, error)
@@ -96,12 +98,12 @@ func (flags *Flags) Load() (Settings, error) {
 		}
 	}
 	if flags.endpointsFile != "" && (len(settings.Endpoints) == 0 || flags.flagSet.Changed("endpoints-file")) {
-		list, err := loadCurrentList(flags.endpointsFile)
+		list, current, err := loadEndpointsFile(flags.endpointsFile)
 		if err != nil {
 			return Settings{}, err
 		}
 		settings.onSuccessor = newSuccessorRecorder(flags.endpointsFile, os.Stderr)
-		settings.Endpoints, settings.ClusterID = list.GetURLs(), list.GetClusterID()
+		settings.Endpoints, settings.ClusterID, settings.namedList = current.GetURLs(), current.GetClusterID(), list
 	}
 	if len(settings.Endpoints) == 0 {
 		settings.Endpoints, settings.ClusterID = cluster.GetEndpoints(), cluster.ClusterID

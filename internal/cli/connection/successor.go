@@ -14,19 +14,27 @@ import (
 // successorFileSuffix names the file beside an endpoints file that keeps later commands from going back to its cluster.
 const successorFileSuffix = ".successor"
 
-// loadCurrentList returns the list in path, or that of the successor to which an earlier command has moved.
-func loadCurrentList(path string) (*client.EndpointList, error) {
+// loadEndpointsFile returns the list in path. current is that list, or that of the successor to which an earlier command has moved.
+func loadEndpointsFile(path string) (list, current *client.EndpointList, _ error) {
 	list, err := LoadEndpointList(path)
 	if err != nil {
-		return nil, fmt.Errorf("endpoints file %q: %w", path, err)
+		return nil, nil, fmt.Errorf("endpoints file %q: %w", path, err)
 	}
 	switch successor, err := LoadEndpointList(path + successorFileSuffix); {
 	case err == nil && successor.Succeeds(list.GetClusterID()):
-		return successor, nil
+		return list, successor, nil
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
-		return nil, fmt.Errorf("endpoints file %q: %w", path+successorFileSuffix, err)
+		return nil, nil, fmt.Errorf("endpoints file %q: %w", path+successorFileSuffix, err)
 	}
-	return list, nil
+	return list, list, nil
+}
+
+// WithoutRecordedMove returns settings for the cluster in --endpoints-file, even if an earlier command has left it.
+func (settings Settings) WithoutRecordedMove() Settings {
+	if list := settings.namedList; list != nil {
+		settings.Endpoints, settings.ClusterID = list.GetURLs(), list.GetClusterID()
+	}
+	return settings
 }
 
 // newSuccessorRecorder returns client.Config.OnSuccessor for a client that has the list in path.

@@ -28,7 +28,8 @@ Only the file of a retired cluster is final. Any other lacks the revocations tha
 		Args:    cobra.ExactArgs(1),
 	}
 	return setRunner(command, func(ctx context.Context, s *session, arguments []string) error {
-		cluster, err := s.settings.NewWriteClient()
+		// The export follows the retirement, when any other command may have moved to the successor.
+		cluster, err := s.settings.WithoutRecordedMove().NewWriteClient()
 		if err != nil {
 			return err
 		}

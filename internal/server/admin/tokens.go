@@ -256,6 +256,10 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 				return api.CatalogUpdate{}, adminapi.ErrRefused.WithDetail("a token that an earlier attempt may have used was revoked, or all data was moved, as in an offboarding, " +
 					"so a former operator may know the secrets: create new tokens")
 			}
+			if err == nil && actor.RateLimit != 0 {
+				// A concurrent creation could use the same remainder of the limit.
+				update.RequiresVersion, err = true, checkDelegatedRates(catalog.Tokens, update.PutTokens)
+			}
 			return update, err
 		}
 		if _, err := s.updateCatalog(ctx, actor, plan); errors.Is(err, api.ErrShardFull) {
