@@ -113,9 +113,6 @@ func (c Cluster) BuildGenesis() wire.Genesis {
 		Tokens:       []wire.Token{{Hash: auth.HashSecret(c.GetToken()), Roles: wire.AllRoles, Holder: "lab", CreatedAt: createdAt}},
 		Settings:     wire.Settings{EpochDuration: c.Scenario.Cluster.Epoch, RelocationPeriod: c.Scenario.Cluster.RelocationPeriod},
 	}
-	if mirror := c.Scenario.Mirror; mirror != nil {
-		genesis.Settings.FeedRetention = mirror.FeedRetention
-	}
 	genesis.Settings = c.Scenario.Cluster.GetFaults().ApplyTo(genesis.Settings)
 	for _, node := range c.Topology.Nodes {
 		var zone string

@@ -3,7 +3,11 @@ package runner
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/mirror"
@@ -16,6 +20,14 @@ func (r *runner) startMirror(ctx context.Context) error {
 	}
 	if r.Topology.IsMultiMachine() {
 		return errors.New("a scenario with mirror needs a single machine, because the check needs the whole history")
+	}
+	if retention := r.Scenario.Mirror.FeedRetention; retention > 0 {
+		arguments := []string{"cluster", "feed-retention", retention.String(), "--admin-url", r.localNodes[0].GetAdminURL()}
+		command := exec.CommandContext(ctx, r.ProductCommand[0], slices.Concat(r.ProductCommand[1:], arguments)...)
+		command.Env = append(os.Environ(), "SHIFTKV_TOKEN="+r.cluster.GetToken())
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("set mirror.feed_retention: %w: %s", err, output)
+		}
 	}
 	r.mirror = mirror.New(mirror.Config{
 		Scenario: r.Scenario, Command: r.ProductCommand, Endpoints: r.Topology.GetPublicURLs(), Token: r.cluster.GetToken(),
