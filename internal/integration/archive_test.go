@@ -11,6 +11,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -140,6 +141,31 @@ func TestUndoKeepsEveryLaterWriteOfOthers(t *testing.T) {
 	cluster.requireRun(3, "no value or change", "backup", "history", directory, "never written")
 	cluster.requireRun(0, "The archive is intact", "backup", "verify", directory)
 	cluster.requireRun(0, "can be restored", "backup", "status", directory)
+}
+
+func TestKilledUndoIsCompletedByItsRepetition(t *testing.T) {
+	t.Parallel()
+	cluster, values := startBulkCluster(t, 1), generateValues(300)
+	thief := cluster.createArchivedToken("thief", "--role", "write")
+	cluster.requireRun(0, "Stored", "import", cluster.writeFile("input", formatLines(t, values)))
+	cluster.startCommand("backup", "follow", cluster.getPath("archive"))
+	undo := []string{"backup", "undo", cluster.getPath("archive"), "--token-id", thief.id, "--since", cluster.waitForArchive()}
+	forged := maps.Clone(values)
+	for key := range forged {
+		forged[key] = "forged"
+	}
+	cluster.requireRun(0, "Stored 300 keys", "import", cluster.writeFile("forged", formatLines(t, forged)), thief.fileFlag)
+	cluster.applyWrites(thief.client, "empty", "created=forged")
+	var putCount atomic.Int64
+	started := make(chan *process, 1)
+	proxy := cluster.startInterceptingProxy(func(request *http.Request) bool { return request.Method == http.MethodPut && putCount.Add(1) > 150 }, func() {
+		_ = (<-started).command.Process.Kill() // requireExit checks it.
+	})
+	killed := cluster.startCommand(append(undo, proxy)...)
+	started <- killed
+	killed.requireExit(t, -1, "")
+	cluster.requireRun(0, "restored", undo...)
+	cluster.requireContent(values)
 }
 
 func TestArchiveRestoresPointInTime(t *testing.T) {
