@@ -181,6 +181,7 @@ func TestArchiveRestoresPointInTime(t *testing.T) {
 	instant := source.waitForArchive()
 	source.applyWrites(source.client, "added=late", "extra=late")
 	source.waitForArchive()
+	waitUntil(t, "the follower has checked the write IDs", func() bool { return !strings.Contains(source.readFile("archive/archive.json"), "unchecked_since") })
 
 	target.requireRun(1, "this is cluster", "backup", "follow", directory)
 	target.requireRun(1, "lacks the state", "backup", "restore", directory, "--time", "1h ago")
@@ -236,8 +237,8 @@ func TestArchiveOfLostClusterRestoresSuccessorWithItsTokens(t *testing.T) {
 		return err == nil && len(snapshot.Tokens) == 2
 	})
 	waitForArchive(t, directory)
-	old.nodes[0].stop(t)
 	follower.stop(t)
+	old.nodes[0].stop(t)
 
 	successor.runDataCommand("backup restore " + directory)
 	successor.succeed(old)

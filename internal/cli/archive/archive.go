@@ -203,7 +203,7 @@ func (a *Archive) waitForFollower(ctx context.Context, instant time.Time) (err e
 		if !instant.After(completeUntil) || time.Since(completeUntil) > maxFollowerWait || time.Since(startedAt) > maxFollowerWait {
 			return nil
 		}
-		if err = sleep(ctx, commitInterval); err == nil {
+		if err = sleep(ctx, commitDelay); err == nil {
 			err = a.reloadManifest()
 		}
 	}

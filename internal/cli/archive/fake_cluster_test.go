@@ -110,9 +110,9 @@ func (c *fakeCluster) getValues() map[string]string {
 }
 
 type fakeFeed struct {
-	cluster *fakeCluster
-	index   int
-	isIdle  bool
+	cluster    *fakeCluster
+	index      int
+	nextPollAt time.Time
 }
 
 func (c *fakeCluster) OpenFeed(cursor string) (_ Feed, err error) {
@@ -124,9 +124,7 @@ func (c *fakeCluster) OpenFeed(cursor string) (_ Feed, err error) {
 }
 
 func (feed *fakeFeed) Next(ctx context.Context) (batch client.ChangeBatch, err error) {
-	if feed.isIdle {
-		err = sleep(ctx, 250*time.Millisecond)
-	}
+	err = sleep(ctx, time.Until(feed.nextPollAt))
 	c := feed.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -140,8 +138,8 @@ func (feed *fakeFeed) Next(ctx context.Context) (batch client.ChangeBatch, err e
 	}
 	end := min(len(c.log), feed.index+100)
 	batch = client.ChangeBatch{Changes: slices.Clone(c.log[feed.index:end]), Cursor: strconv.Itoa(end), IsCaughtUp: end == len(c.log)}
-	if feed.index, feed.isIdle = end, batch.IsCaughtUp; batch.IsCaughtUp {
-		batch.CompleteUntil = time.Now()
+	if feed.index = end; batch.IsCaughtUp {
+		batch.CompleteUntil, feed.nextPollAt = time.Now(), time.Now().Add(250*time.Millisecond)
 		batch.ShardsCompleteUntil = []time.Time{batch.CompleteUntil}
 	}
 	return batch, nil

@@ -21,14 +21,15 @@ import (
 )
 
 const (
-	// commitInterval bounds the syncs of a busy archive.
-	commitInterval = 200 * time.Millisecond
-	pollInterval   = time.Second
-	minRetryDelay  = time.Second
-	maxRetryDelay  = 10 * time.Second
+	// commitDelay bounds the syncs of a busy archive.
+	commitDelay   = 100 * time.Millisecond
+	pollInterval  = time.Second
+	minRetryDelay = time.Second
+	maxRetryDelay = 10 * time.Second
 	// writeTimeRequestInterval paces the requests of checkWriteTimes, of which each shard needs one.
 	writeTimeRequestInterval = 20 * time.Millisecond
-	writeTimeCheckTimeout    = 500 * time.Millisecond
+	// writeTimeCheckTimeout is short, because the check delays a commit.
+	writeTimeCheckTimeout = 150 * time.Millisecond
 	// A base reads the whole cluster, so a failed one waits longer.
 	maxBaseRetryDelay = 30 * time.Minute
 )
@@ -149,7 +150,7 @@ func (f *follower) runSession(ctx context.Context) error {
 	if err = group.Wait(); isLostCursor(err) {
 		return cmp.Or(s.endPeriod(describeLostCursor(err)), err)
 	}
-	f.checkWriteTimes(context.WithoutCancel(ctx), s)
+	f.checkWriteTimes(context.WithoutCancel(ctx), s, pollInterval)
 	return cmp.Or(err, s.commit())
 }
 
@@ -170,18 +171,16 @@ func (f *follower) preparePeriod(ctx context.Context, s *store) error {
 }
 
 // checkWriteTimes spares a restore into another cluster the wait for write IDs that could be ahead of the clock, and returns the
-// time of the next check. It delays a commit, so it has a short timeout. After a failure, a restore assumes the latest possible IDs.
-func (f *follower) checkWriteTimes(ctx context.Context, s *store) (nextAt time.Time) {
+// time of the next check. After a failure, a restore assumes the latest possible IDs.
+func (f *follower) checkWriteTimes(ctx context.Context, s *store, timeout time.Duration) (nextAt time.Time) {
 	if !s.hasUncheckedChanges() {
 		return time.Time{}
 	}
-	ctx, cancel := context.WithTimeout(ctx, writeTimeCheckTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	newest, err := f.source.GetNewestWriteTime(ctx)
-	if err != nil {
-		return time.Now().Add(maxRetryDelay)
+	if newest, err := f.source.GetNewestWriteTime(ctx); err == nil {
+		s.setNewestWriteTime(newest)
 	}
-	s.setNewestWriteTime(newest)
 	return time.Now().Add(time.Duration(s.getManifest().ShardCount) * writeTimeRequestInterval)
 }
 
@@ -192,25 +191,44 @@ func (f *follower) copyFeed(ctx context.Context, s *store) error {
 		return err
 	}
 	defer feed.Close()
-	var committedAt, nextCheckAt time.Time
-	for {
-		batch, err := feed.Next(ctx)
-		if errors.Is(err, client.ErrUnavailable) && ctx.Err() == nil {
-			// Ending the session would discard a base in progress.
-			f.ReportEvent(fmt.Sprintf("Retrying the feed: %v", err))
-			err = sleep(ctx, minRetryDelay)
-		} else if err == nil {
-			err = s.addBatch(batch)
+	for nextCheckAt := (time.Time{}); err == nil; {
+		// The parts of the feed answer at about the same time, so one commit covers the batches of commitDelay.
+		if err = f.copyBatch(ctx, feed, s); err == nil {
+			err = f.copyBatchesUntil(ctx, feed, s, time.Now().Add(commitDelay))
 		}
-		if err == nil && time.Since(committedAt) >= commitInterval {
-			if time.Now().After(nextCheckAt) {
-				nextCheckAt = f.checkWriteTimes(ctx, s)
-			}
-			committedAt, err = time.Now(), s.commit()
+		if err == nil && time.Now().After(nextCheckAt) {
+			nextCheckAt = f.checkWriteTimes(ctx, s, writeTimeCheckTimeout)
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			err = s.commit()
 		}
+	}
+	return err
+}
+
+func (f *follower) copyBatchesUntil(ctx context.Context, feed Feed, s *store, deadline time.Time) (err error) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	for err == nil && ctx.Err() == nil {
+		err = f.copyBatch(ctx, feed, s)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil
+	}
+	return err
+}
+
+// copyBatch only reports an unavailable shard, because the end of the session would discard a base in progress.
+func (f *follower) copyBatch(ctx context.Context, feed Feed, s *store) error {
+	batch, err := feed.Next(ctx)
+	switch {
+	case err == nil:
+		return s.addBatch(batch)
+	case errors.Is(err, client.ErrUnavailable) && ctx.Err() == nil:
+		f.ReportEvent(fmt.Sprintf("Retrying the feed: %v", err))
+		return sleep(ctx, minRetryDelay)
+	default:
+		return err
 	}
 }
 

@@ -345,3 +345,37 @@ func TestSummaryBoundsWriteIDsThatWereNotChecked(t *testing.T) {
 		}
 	})
 }
+
+// burstFeed returns its batches at once, like the parts of a client.Feed, and then waits.
+type burstFeed struct {
+	*fakeCluster
+	batches []client.ChangeBatch
+}
+
+func (feed *burstFeed) OpenFeed(string) (Feed, error) { return feed, nil }
+func (*burstFeed) Close()                             {}
+
+func (feed *burstFeed) Next(ctx context.Context) (batch client.ChangeBatch, _ error) {
+	if len(feed.batches) == 0 {
+		return batch, sleep(ctx, time.Hour)
+	}
+	batch, feed.batches = feed.batches[0], feed.batches[1:]
+	return batch, nil
+}
+
+func TestCommitDoesNotWaitForNextBatch(t *testing.T) {
+	runArchiveTest(t, func(t *testing.T, a *testArchive) {
+		a.startFollowing()
+		a.stopFollowing()
+		a.write(newsroom, "first", "value")
+		a.write(newsroom, "second", "value")
+		feed := &burstFeed{a.fakeCluster, []client.ChangeBatch{{Changes: a.log[:1], Cursor: "1"}, {Changes: a.log[1:], Cursor: "2"}}}
+		defer synctest.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() { _ = Follow(ctx, feed, testSharding, a.directory, a.options) }()
+		if time.Sleep(2 * commitDelay); a.getStatus().ArchivedCount != 2 {
+			t.Errorf("expected 2 committed changes, got %+v", a.getStatus())
+		}
+	})
+}

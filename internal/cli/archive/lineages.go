@@ -108,7 +108,7 @@ func (l lineages) findFirstCreation(ids []string) time.Time {
 	return first.ToTime()
 }
 
-// recordTokens runs until ctx ends. A failure must not interrupt the feed, so it is only reported.
+// recordTokens runs until ctx ends. A temporary failure must not interrupt the feed, so it is only reported.
 func (f *follower) recordTokens(ctx context.Context) error {
 	refreshTokens := f.source.NewTokenRefresher(filepath.Join(f.directory, tokensName))
 	var savedVersion uint64
@@ -116,6 +116,9 @@ func (f *follower) recordTokens(ctx context.Context) error {
 		snapshot, err := refreshTokens(ctx)
 		if err == nil && snapshot.CatalogVersion != savedVersion {
 			err = saveLineages(f.directory, snapshot)
+		}
+		if errors.Is(err, client.ErrForbidden) {
+			return fmt.Errorf("a backup needs the role backup or admin: %w", err)
 		}
 		if delay = tokenPollInterval; err == nil {
 			savedVersion = snapshot.CatalogVersion

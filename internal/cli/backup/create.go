@@ -14,12 +14,10 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
-const accessCheckTimeout = 2 * time.Second
-
 // Create writes a backup of every key to path, atomically and durably. reportProgress receives key counts.
 // Without mayReplaceAny, it keeps an earlier backup that the new one is no substitute for.
 func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAny bool, reportProgress func(keyCount int)) (Summary, error) {
-	if err := errors.Join(checkTokenPrefix(cluster), checkReplaceable(path)); err != nil {
+	if err := errors.Join(CheckTokenPrefix(cluster), checkReplaceable(path)); err != nil {
 		return Summary{}, err
 	}
 	initial, err := readPreviousSummary(path, cluster.Sharding.ClusterID)
@@ -115,21 +113,8 @@ func saveUnversionedBackup(file *os.File, path string, summary Summary, mayRepla
 	return fmt.Errorf("%w. The new backup is complete, and is saved as %q", refusal, outputPath)
 }
 
-// CheckAccess returns an error unless the cluster's token can create a backup.
-func CheckAccess(ctx context.Context, cluster bulk.Cluster) error {
-	if err := checkTokenPrefix(cluster); err != nil {
-		return err
-	}
-	// Any other error is from shard 1, whose failure must not stop the backup of the others.
-	ctx, cancel := context.WithTimeout(ctx, accessCheckTimeout)
-	defer cancel()
-	if _, err := cluster.Client.GetRestoreState(ctx, 1); errors.Is(err, client.ErrForbidden) {
-		return explainForbidden(err)
-	}
-	return nil
-}
-
-func checkTokenPrefix(cluster bulk.Cluster) error {
+// CheckTokenPrefix refuses a token that does not cover all keys.
+func CheckTokenPrefix(cluster bulk.Cluster) error {
 	if prefix := cluster.Sharding.TokenPrefix; prefix != "" {
 		return fmt.Errorf("a backup covers all keys, but the token is limited to the prefix %q", prefix)
 	}

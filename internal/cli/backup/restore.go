@@ -145,7 +145,7 @@ func (job *restorer) undoPreviousRun(ctx context.Context, refusal error) (err er
 }
 
 func getRestorableStates(ctx context.Context, cluster bulk.Cluster) ([]client.RestoreState, error) {
-	if err := checkTokenPrefix(cluster); err != nil {
+	if err := CheckTokenPrefix(cluster); err != nil {
 		return nil, err
 	}
 	states, err := getRestoreStates(ctx, cluster)

@@ -67,7 +67,7 @@ func openShards(ctx context.Context, cluster bulk.Cluster, isSelected func(shard
 
 // AbortRestore opens the shards that an incomplete restore has closed, and returns their count.
 func AbortRestore(ctx context.Context, cluster bulk.Cluster) (int64, error) {
-	if err := checkTokenPrefix(cluster); err != nil {
+	if err := CheckTokenPrefix(cluster); err != nil {
 		return 0, err
 	}
 	record, err := getRestoreRecord(ctx, cluster)

@@ -65,7 +65,7 @@ changes, it records the gap and writes a new base. It retries after every error 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		reporter := &followReporter{command: command, isJSON: flags.isJSON, interval: reportInterval.Duration}
 		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
-			if err := backup.CheckAccess(ctx, cluster); err != nil {
+			if err := backup.CheckTokenPrefix(cluster); err != nil {
 				return err
 			}
 			return archive.Follow(ctx, archive.ClusterSource{Cluster: cluster}, cluster.Sharding, arguments[0], archive.FollowOptions{
