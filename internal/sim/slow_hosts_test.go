@@ -223,7 +223,7 @@ func TestMeasureSlowHosts(t *testing.T) {
 // The packet rate is ample, so only the nodes' and the clients' own reactions to the pauses can make a read miss.
 func TestBlockOnPausingHostsAddsFewPacketsAndNoMiss(t *testing.T) {
 	t.Parallel()
-	// The healthy phase precedes the first offloads and page fetches, which explain a third of the increase.
+	// The healthy phase precedes the first offloads and page fetches, which explain a quarter of the increase.
 	const maxPacketRatio = 1.65
 	pauses := slowdown.Slowdown{PausedShare: 0.35, MaxPause: 120 * time.Millisecond}
 	r := startHostRun(t, hostProfile{
