@@ -60,6 +60,9 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, getMaxLinger func(
 	}
 }
 
+// GetMeanReadLatency returns the recent latency of single reads at members, without their distance.
+func (c *Client) GetMeanReadLatency() time.Duration { return c.readLatency.GetMean() }
+
 // IsShardDown reports that shard left the last read unanswered, and that another read is waiting for it. Further requests
 // fail at once, so that they do not take the connections and the admission slots of healthy shards.
 func (c *Client) IsShardDown(shard wire.ShardID) bool { return c.breakers[shard].reads.IsProbing() }
