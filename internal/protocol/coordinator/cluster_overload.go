@@ -29,6 +29,9 @@ const (
 	// In the worst overload a reply takes seconds, so a confirmation lasts until that of the next survey can have arrived.
 	overloadSurveyTimeout  = 3 * time.Second
 	overloadSurveyLifetime = maxOverloadSurveyInterval + overloadSurveyTimeout
+	// The read limit's target falls by reductionPerShare times the share of the reads that are refused, and by maxReduction
+	// at most. A steeper or deeper fall would keep refusing reads that are slow at any load.
+	reductionPerShare, maxReduction = 600 * time.Millisecond, 400 * time.Millisecond
 )
 
 // overloadDetector distinguishes an overload of the whole cluster, which retries worsen, from a flood of this node, which
@@ -69,8 +72,17 @@ func (d *overloadDetector) refusesMostReads(now time.Duration) bool {
 	return d.refusals.Add(now, 0) > max(threshold, minRefusalRate)
 }
 
+// getTargetLatency returns the latency that the read limit admits. Under a lasting excess, the admitted reads take that long.
+// At the target of readClass, clients would then repeat most of them.
+func (d *overloadDetector) getTargetLatency() time.Duration {
+	now := d.endpoint.Clock.Now()
+	refusalRate := d.refusals.Add(now, 0)
+	refusedShare := refusalRate / (refusalRate + d.answers.Add(now, 0) + 1)
+	return readClass.getTargetLatency(d.endpoint.RoundTrip.GetBase()) - min(time.Duration(refusedShare*float64(reductionPerShare)), maxReduction)
+}
+
 func (d *overloadDetector) isSaturated(now time.Duration) bool {
-	limit := minReadLimit + d.answers.Add(now, 0)*readClass.getTargetLatency(d.endpoint.RoundTrip.GetBase()).Seconds()
+	limit := minReadLimit + d.answers.Add(now, 0)*d.getTargetLatency().Seconds()
 	return d.answerSeconds.Add(now, 0) >= minAnsweredShare*limit || d.endpoint.GetQueueDelay() >= saturatedQueueDelay
 }
 

@@ -10,17 +10,18 @@ import (
 
 func TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads(t *testing.T) {
 	const nodeCount, interval, loadDuration = 100, 20 * time.Millisecond, 12 * time.Second
+	targetLatency := readClass.localLatency - maxReduction
 	for name, test := range map[string]struct {
 		refusingNodeCount, refusalsPerTwoAnswers int
 		answerLatency                            time.Duration
 		isExpected                               bool
 	}{
-		"overload":                     {nodeCount, 6, readClass.localLatency, true},
-		"overload with faster answers": {nodeCount, 6, readClass.localLatency * 3 / 4, true},
-		"blocked keys":                 {nodeCount, 100, readClass.localLatency / 4, false},
-		"brief congestion":             {nodeCount, 3, readClass.localLatency, false},
-		"flood of a tenth":             {nodeCount / 10, 100, readClass.localLatency, false},
-		"flood of a quarter":           {nodeCount / 4, 100, readClass.localLatency, false},
+		"overload":                     {nodeCount, 6, targetLatency, true},
+		"overload with faster answers": {nodeCount, 6, targetLatency * 3 / 4, true},
+		"blocked keys":                 {nodeCount, 100, targetLatency / 4, false},
+		"brief congestion":             {nodeCount, 3, targetLatency, false},
+		"flood of a tenth":             {nodeCount / 10, 100, targetLatency, false},
+		"flood of a quarter":           {nodeCount / 4, 100, targetLatency, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, nodeCount)

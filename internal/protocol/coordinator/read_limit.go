@@ -17,7 +17,7 @@ const (
 )
 
 // readLimit is the number of reads, of all shards together, that this node should have in progress while its peers are
-// congested: minReadLimit, plus as many as it answers within the target latency of readClass. The listener enforces it.
+// congested: minReadLimit, plus as many as it answers within a target latency. The listener enforces it.
 type readLimit struct {
 	checkCongestion func() bool
 	// runningCount is the number of reads that count, and pendingKeys has their keys.
@@ -52,8 +52,8 @@ func (l *readLimit) finishRead(key string, isCounted, isAnswered bool, now time.
 	}
 }
 
-func (l *readLimit) countFreeSlots(now, baseRoundTrip time.Duration) int {
-	freeCount := minReadLimit + int(l.answers.Add(now, 0)*readClass.getTargetLatency(baseRoundTrip).Seconds()) - l.runningCount
+func (l *readLimit) countFreeSlots(now, targetLatency time.Duration) int {
+	freeCount := minReadLimit + int(l.answers.Add(now, 0)*targetLatency.Seconds()) - l.runningCount
 	// A check may cost a ping, so none follows a recent confirmation.
 	if freeCount <= 0 && now >= l.limitedUntil-limitDuration/2 && l.checkCongestion() {
 		l.limitedUntil = now + limitDuration
@@ -73,5 +73,5 @@ func (c *Coordinator) CountFreeReadSlots() int {
 	if !c.hasReadLimit() {
 		return math.MaxInt
 	}
-	return c.readLimit.countFreeSlots(c.endpoint.Clock.Now(), c.endpoint.RoundTrip.GetBase())
+	return c.readLimit.countFreeSlots(c.endpoint.Clock.Now(), c.overload.getTargetLatency())
 }

@@ -17,7 +17,7 @@ func newFullReadLimit(isCongested *bool) *readLimit {
 
 func expectFreeSlots(t *testing.T, limit *readLimit, now time.Duration, expected int) {
 	t.Helper()
-	if count := limit.countFreeSlots(now, 0); count != expected {
+	if count := limit.countFreeSlots(now, readClass.localLatency); count != expected {
 		t.Errorf("%d free slots at %v, expected %d", count, now, expected)
 	}
 }
@@ -44,7 +44,7 @@ func TestReadLimitGrowsWithTheAnswerRateAndTheDistance(t *testing.T) {
 		limit.finishRead("key", limit.startRead("key", false), true, 0)
 	}
 	expectFreeSlots(t, limit, 0, 105)
-	if count := limit.countFreeSlots(0, 105*time.Millisecond); count != 136 {
+	if count := limit.countFreeSlots(0, readClass.getTargetLatency(105*time.Millisecond)); count != 136 {
 		t.Errorf("%d free slots at a round trip of 105 ms, expected 136", count)
 	}
 }
@@ -58,9 +58,23 @@ func TestReadLimitRefusesNoSteadyLoadOfSlowReads(t *testing.T) {
 		if index >= runningCount {
 			limit.finishRead(strconv.Itoa(index-runningCount), true, true, now)
 		}
-		if count := limit.countFreeSlots(now, 0); count <= 0 && now > 2*time.Second {
+		if count := limit.countFreeSlots(now, readClass.localLatency); count <= 0 && now > 2*time.Second {
 			t.Fatalf("%d free slots after %v of reads that take %v", count, now, runningCount*interval)
 		}
 		limit.startRead(strconv.Itoa(index), false)
+	}
+}
+
+func TestTargetLatencyFallsWithTheRefusedShare(t *testing.T) {
+	const answerCount = 1000
+	for refusalCount, expected := range map[int]time.Duration{0: 700 * time.Millisecond, answerCount: 400 * time.Millisecond, 9 * answerCount: 300 * time.Millisecond} {
+		detector := newOverloadDetector(newTestCluster(t, 3).endpoints[0])
+		for range answerCount {
+			detector.recordAnswer(time.Millisecond)
+		}
+		detector.recordRefusals(refusalCount)
+		if target := detector.getTargetLatency().Round(time.Millisecond); target != expected {
+			t.Errorf("the target is %v with %d refusals for %d answers, expected %v", target, refusalCount, answerCount, expected)
+		}
 	}
 }
