@@ -378,6 +378,30 @@ func TestFloodOfNewKeysIsBoundedAndDelaysNoOtherClient(t *testing.T) {
 	f.require(float64(status.Reads) <= coldReadRate*((f.Now()-startedAt).Seconds()+1.1) && status.Refusals > 0 && status.UnavailableCount == 0, "the status is %+v", status)
 }
 
+// The flood's keys cost 9 first reads each, which is over twice the node's 400 a second.
+func TestLargeValuesUseOnlyTheirClientsTurns(t *testing.T) {
+	const keyCount, floodClient = 96, 1000
+	f := startWatchFixture(t, newRelayedConfig())
+	f.putKeys(keyCount, wire.MaxValueSize)
+	var flood []*sim.Follower
+	for key := range history.KeyIndex(keyCount) {
+		flood = append(flood, f.startFollower(0, key))
+		flood[key].Client = floodClient
+	}
+	f.RunFor(200 * time.Millisecond)
+	for _, follower := range flood {
+		follower.Disconnect()
+	}
+	joinedAt, returning := f.Now(), f.startFollower(0, keyCount)
+	returning.Client = floodClient
+	f.follow(0, keyCount+1)
+	f.require(f.Now()-joinedAt < 100*time.Millisecond, "another client waited %v", f.Now()-joinedAt)
+	f.require(errors.Is(returning.EndError, api.ErrOverloaded), "the flood's next follower has the error %v, expected a refusal", returning.EndError)
+	f.RunFor(time.Second)
+	returning.Connect(0)
+	f.waitForProof(returning)
+}
+
 func TestWatchEndsAtItsMaximumAge(t *testing.T) {
 	config := newConfig()
 	config.NodeCount, config.Tuning.GroupSize, config.Tuning.CopyCount = 1, 1, 1

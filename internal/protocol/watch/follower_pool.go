@@ -18,7 +18,9 @@ const (
 
 // client is the followers of one address.
 type client struct {
-	id            uint64
+	id uint64
+	// table has the client while it has a follower or a backlog, so a reconnection neither ends a debt nor adds turns.
+	table         map[uint64]*client
 	followerCount int
 	// backlogs is indexed by readNeed. An element is nil while no key waits.
 	backlogs [needsChangeRead + 1]*keyBacklog
@@ -28,7 +30,13 @@ func (c *client) getBacklog(need readNeed) int {
 	if c.backlogs[need] == nil {
 		return 0
 	}
-	return len(c.backlogs[need].keys)
+	return len(c.backlogs[need].keys) + c.backlogs[need].debt
+}
+
+func (c *client) removeIfIdle() {
+	if c.followerCount == 0 && c.backlogs[needsColdRead] == nil && c.backlogs[needsChangeRead] == nil {
+		delete(c.table, c.id)
+	}
 }
 
 // followerPool limits the followers and their memory. One client may use all of it, until another needs some.
@@ -54,7 +62,7 @@ func (p *followerPool) hasRoom(connectionSize int) bool {
 
 func (p *followerPool) addFollower(added *follower, clientID uint64) {
 	if p.clients[clientID] == nil {
-		p.clients[clientID] = &client{id: clientID}
+		p.clients[clientID] = &client{id: clientID, table: p.clients}
 	}
 	added.client, added.poolIndex, p.followers = p.clients[clientID], len(p.followers), append(p.followers, added)
 	added.client.followerCount++
@@ -66,9 +74,8 @@ func (p *followerPool) removeFollower(removed *follower) {
 		p.followers[removed.poolIndex].poolIndex = removed.poolIndex
 	}
 	p.connectionBytes -= removed.connectionSize
-	if removed.client.followerCount--; removed.client.followerCount == 0 {
-		delete(p.clients, removed.client.id)
-	}
+	removed.client.followerCount--
+	removed.client.removeIfIdle()
 }
 
 // selectDisplaced returns a follower of a client that would still have as many as clientID afterwards, or nil.

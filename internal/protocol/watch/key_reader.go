@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"math"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -60,7 +61,7 @@ func newKeyReader(endpoint *rpc.Endpoint, shards *directory.Directory, objects *
 	}
 	startRead := func(key *followedKey) { r.startRead(key) }
 	r.changeReads = readQueue{
-		need: needsChangeRead, clock: endpoint.Clock, startRead: startRead, isSaturated: r.isSaturated,
+		need: needsChangeRead, freeCount: math.Inf(1), clock: endpoint.Clock, startRead: startRead, isSaturated: r.isSaturated,
 		getRate: func() float64 { return changeReadFactor * getBaseRate() },
 	}
 	r.coldReads = r.changeReads
@@ -100,14 +101,14 @@ func (r *keyReader) readKey(key *followedKey, need readNeed, done func(*api.KeyS
 	}
 	handleReply := func(reply *wire.ReadReply) {
 		switch r.lookupCount--; {
-		case reply == nil:
+		case reply == nil || key.index < 0:
 			done(nil)
 		case known != nil && reply.Version == known.Version:
 			done(known)
 		case reply.Reference == nil:
 			done(&api.KeyState{Key: key.name, Version: reply.Version, Value: reply.Value})
 		default:
-			r.getQueue(need).chargeReads(float64(reply.Reference.Size) / bytesPerRead)
+			r.getQueue(need).chargeReads(key.selectClient(need), int(reply.Reference.Size)/bytesPerRead)
 			r.fetchValue(operation, key, reply, done)
 		}
 	}

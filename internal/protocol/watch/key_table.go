@@ -60,6 +60,20 @@ func (k *followedKey) getProof() proof {
 	return k.ownProof
 }
 
+// selectClient returns the follower's client that has the least backlog, so that no flood delays a key that it shares.
+func (k *followedKey) selectClient(need readNeed) *client {
+	selected := k.subscriptions[0].follower.client
+	for _, other := range k.subscriptions[1:] {
+		if selected.getBacklog(need) == 0 {
+			break
+		}
+		if other.follower.client.getBacklog(need) < selected.getBacklog(need) {
+			selected = other.follower.client
+		}
+	}
+	return selected
+}
+
 // followedShard has the followed keys of one shard, and what the polls have shown.
 type followedShard struct {
 	id wire.ShardID
@@ -233,19 +247,7 @@ func (t *keyTable) requireRead(key *followedKey, need readNeed) {
 	}
 }
 
-// enqueueKey charges the follower's client that has the fewest keys waiting, so that no flood delays a key that it shares.
-func (t *keyTable) enqueueKey(key *followedKey) {
-	selected := key.subscriptions[0].follower.client
-	for _, other := range key.subscriptions[1:] {
-		if selected.getBacklog(key.need) == 0 {
-			break
-		}
-		if other.follower.client.getBacklog(key.need) < selected.getBacklog(key.need) {
-			selected = other.follower.client
-		}
-	}
-	t.reader.enqueueKey(key, selected)
-}
+func (t *keyTable) enqueueKey(key *followedKey) { t.reader.enqueueKey(key, key.selectClient(key.need)) }
 
 func (t *keyTable) startRead(key *followedKey) {
 	need, started := key.need, proof{at: t.clock.Now(), position: key.shard.proof.position}

@@ -17,6 +17,9 @@ const (
 
 // readQueue is a token bucket of reads that holds one second of its rate. Clients with waiting keys take turns.
 // A key may wait for several clients, and the first turn starts its read.
+//
+// The bucket is never in debt, because that would stop every client. A cost that appears after a read has started joins
+// the backlog of one client instead.
 type readQueue struct {
 	need        readNeed
 	clock       env.Clock
@@ -28,24 +31,37 @@ type readQueue struct {
 	clients []*client
 	count   int
 	// takenCount counts the keys of the current turn.
-	takenCount  int
-	spent       float64
+	takenCount int
+	// freeCount is the content of the bucket at updatedAt.
+	freeCount   float64
 	updatedAt   time.Duration
 	isScheduled bool
 }
 
 func (q *readQueue) addKey(key *followedKey, charged *client) {
-	backlog := &charged.backlogs[q.need]
-	if *backlog == nil {
-		*backlog, q.clients = new(keyBacklog), append(q.clients, charged)
-	}
-	if (*backlog).addKey(key) {
+	if q.openBacklog(charged).addKey(key) {
 		q.count++
+	}
+}
+
+// chargeReads makes charged spend its next turns on readCount reads that start nothing.
+func (q *readQueue) chargeReads(charged *client, readCount int) {
+	if readCount > 0 {
+		q.openBacklog(charged).debt += readCount
+		q.count += readCount
+	}
+}
+
+// openBacklog gives charged a turn. The caller must leave the backlog with an element.
+func (q *readQueue) openBacklog(charged *client) *keyBacklog {
+	if charged.backlogs[q.need] == nil {
+		charged.backlogs[q.need], q.clients = new(keyBacklog), append(q.clients, charged)
 	}
 	if !q.isScheduled {
 		q.isScheduled = true
 		q.clock.RunAfterBatch(q.startReads)
 	}
+	return charged.backlogs[q.need]
 }
 
 // canAdmit reports whether addedCount more keys of a client would get their turns within maxWait. asking may be nil.
@@ -60,12 +76,10 @@ func (q *readQueue) canAdmit(asking *client, addedCount int, maxWait time.Durati
 	return addedCount == 0 || !q.isSaturated() && float64(aheadCount) <= freeCount+rate*maxWait.Seconds()
 }
 
-func (q *readQueue) chargeReads(count float64) { q.spent += count }
-
 func (q *readQueue) refillBucket() (rate, freeCount float64) {
 	now, rate := q.clock.Now(), q.getRate()
-	q.spent, q.updatedAt = max(0, q.spent-rate*(now-q.updatedAt).Seconds()), now
-	return rate, max(rate, minBurstCount) - q.spent
+	q.freeCount, q.updatedAt = min(q.freeCount+rate*(now-q.updatedAt).Seconds(), max(rate, minBurstCount)), now
+	return rate, q.freeCount
 }
 
 func (q *readQueue) startReads() {
@@ -78,14 +92,17 @@ func (q *readQueue) startReads() {
 			q.clock.RunAfter(time.Duration((1-freeCount)/rate*float64(time.Second))+time.Millisecond, q.startReads)
 			return
 		}
-		if key := q.takeKey(); key.need == q.need && !key.isBusy {
-			q.spent++
+		if key := q.takeKey(); key == nil {
+			q.freeCount--
+		} else if key.need == q.need && !key.isBusy {
+			q.freeCount--
 			q.startRead(key)
 		}
 	}
 	q.isScheduled = false
 }
 
+// takeKey returns nil for one read of a debt.
 func (q *readQueue) takeKey() *followedKey {
 	next := q.clients[0]
 	key := next.backlogs[q.need].takeKey()
@@ -97,6 +114,7 @@ func (q *readQueue) takeKey() *followedKey {
 		q.clients = append(q.clients, next)
 	} else {
 		next.backlogs[q.need] = nil
+		next.removeIfIdle()
 	}
 	return key
 }
@@ -105,6 +123,8 @@ func (q *readQueue) takeKey() *followedKey {
 type keyBacklog struct {
 	keys     []*followedKey
 	isQueued map[*followedKey]bool
+	// debt is a number of reads, which precede keys.
+	debt int
 }
 
 func (b *keyBacklog) addKey(key *followedKey) (isNew bool) {
@@ -119,6 +139,10 @@ func (b *keyBacklog) addKey(key *followedKey) (isNew bool) {
 }
 
 func (b *keyBacklog) takeKey() *followedKey {
+	if b.debt > 0 {
+		b.debt--
+		return nil
+	}
 	key := b.keys[0]
 	b.keys[0], b.keys = nil, b.keys[1:]
 	delete(b.isQueued, key)
