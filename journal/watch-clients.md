@@ -35,6 +35,9 @@ Attempts go to uniformly random nodes, 0.5 s apart, and the interval grows by a 
 Doubling would allow only four, and 2 in 10,000. The interval resets only after a stream was current for 5 s.
 The first version drew the delay after a stream's end from 0 to 5 s. Against nodes that accept a stream and end it at once, that gave 0.40 attempts a second instead of 0.20.
 
+A node that has sent its headers gets 1 s before the next attempt, because of the reconnecting run below. Behind nodes whose peers are blocked, seven attempts then take 6 s.
+An `end` as the first event used to win the race and cancel the other attempts. It is now a failure of its own attempt.
+
 The read policy was not reused: it hedges after tens of milliseconds and keeps to one node, whereas a first event takes hundreds, and streams should spread.
 There is no fallback to polling, because it would add load exactly when watches fail.
 
@@ -44,3 +47,23 @@ Go parses events with `tmaxmax/go-sse`. The other two packages have no dependenc
 
 Each follower has its own client. The checker needs samples of the status that are certain, so a follower notes the time first and then asks for the status.
 An absence stands for any delete that was called before the instant in question, because a client reports no second absence.
+
+## Runs
+
+All have 128 nodes on an idle 32-core machine, and no violation of W1 or W2.
+
+| Commit | Scenario, seed | Result |
+|---|---|---|
+| `bedf379b` | `followers`, 1 | Invalid, with the generator 1.4 s late: 90.7% within 1 s, and 28,064 misses of A1 |
+| `bedf379b` | `followers-reconnecting`, 1 | Invalid, 2.8 s late: 57.0%, the longest 51 s, and 157,083 misses. Each follower made about 25 attempts in 140 s. |
+| `bedf379b` | `flood-watches`, 1 | 99.79%, no miss, A3 2.86, but A8 1.65 |
+| `d63934bd` | `followers`, 1 and 3 | Passed, as in [the figures](../docs/performance.md#followers) |
+| `d63934bd` | `followers-reconnecting`, 2 | A1 and A3 held, and W3 did not: 97.9% |
+
+The invalid runs were the harness's fault: its followers took about 9 cores, a third of that in Go's scheduler. One processor for each process, fewer samples and a slower
+status timer together took 7,840 followers from 1.06 to 0.40 cores. They were not measured apart.
+
+The A8 of 1.65 was mostly the sweep, which added 1,700 reads a second during the attack only. With a sweep of 2,000 keys, one run on 40 nodes gave 1.14. That was not repeated on 128.
+
+In the reconnecting run, 31,000 reconnections took 82,000 attempts. On 40 nodes each took 1.13, and its first event came after 0.2 s. So the probable cause is that 31,000 connections in one second
+slow the one machine, until first events take longer than the 0.5 s between attempts. The delay of 1 s above answers that, and [a node's read budget](bug-watch-read-budget-debt.md) may have added to it. Neither fix has been measured in this scenario.
