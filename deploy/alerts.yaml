@@ -69,22 +69,28 @@ groups:
           summary: The node has restarted at least 3 times in 15 minutes.
           runbook: docs/runbook.md#node-that-does-not-start
 
+      # A flooded node refuses most of its flood, and readers avoid it. A cause that readers notice affects most nodes.
       - alert: ShiftkvReadsFailing
         expr: |
-          sum by (job) (rate(shiftkv_http_request_duration_seconds_count{operation="read", code=~"5.."}[2m]))
-          / sum by (job) (rate(shiftkv_http_request_duration_seconds_count{operation="read"}[2m])) > 0.01
+          4 * count by (job) (
+            sum by (job, instance) (rate(shiftkv_http_request_duration_seconds_count{operation="read", code=~"5.."}[2m]))
+            / sum by (job, instance) (rate(shiftkv_http_request_duration_seconds_count{operation="read"}[2m])) > 0.01)
+          > count by (job) (sum by (job, instance) (rate(shiftkv_http_request_duration_seconds_count{operation="read"}[2m])) > 0)
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Over 1% of read attempts end with a server error.
+          summary: At over a quarter of the nodes, over 1% of read attempts end with a server error.
           runbook: docs/runbook.md#attack
 
       - alert: ShiftkvReadsSlow
-        expr: histogram_quantile(0.99, sum by (job, le) (rate(shiftkv_http_request_duration_seconds_bucket{operation="read"}[2m]))) > 0.5
+        expr: |
+          4 * count by (job) (
+            histogram_quantile(0.99, sum by (job, instance, le) (rate(shiftkv_http_request_duration_seconds_bucket{operation="read"}[2m]))) > 0.5)
+          > count by (job) (sum by (job, instance) (rate(shiftkv_http_request_duration_seconds_bucket{operation="read", le="+Inf"}[2m])) > 0)
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The 99th percentile of read latency exceeds 500 ms.
+          summary: At over a quarter of the nodes, the 99th percentile of read latency exceeds 500 ms.
           runbook: docs/runbook.md#attack
 
       - alert: ShiftkvWritesFailing

@@ -110,7 +110,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: shiftkv, severity: critical}
             exp_annotations:
-              summary: Over 1% of read attempts end with a server error.
+              summary: At over a quarter of the nodes, over 1% of read attempts end with a server error.
               runbook: docs/runbook.md#attack
 
   - interval: 1m
@@ -128,7 +128,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: shiftkv, severity: warning}
             exp_annotations:
-              summary: The 99th percentile of read latency exceeds 500 ms.
+              summary: At over a quarter of the nodes, the 99th percentile of read latency exceeds 500 ms.
               runbook: docs/runbook.md#attack
 
   - interval: 1m
@@ -310,6 +310,56 @@ tests:
             exp_annotations:
               summary: The cluster is frozen, and refuses all writes.
               runbook: docs/successor.md#a-frozen-cluster
+
+  - name: a flood of one node, and then errors at a second one
+    interval: 1m
+    input_series:
+      - series: shiftkv_http_request_duration_seconds_count{job="shiftkv", instance="a", operation="read", code="200"}
+        values: 0+6000x20
+      - series: shiftkv_http_request_duration_seconds_count{job="shiftkv", instance="a", operation="read", code="503"}
+        values: 0+60000x20
+      - series: shiftkv_http_request_duration_seconds_bucket{job="shiftkv", instance="a", operation="read", le="0.5"}
+        values: 0+6000x20
+      - series: shiftkv_http_request_duration_seconds_bucket{job="shiftkv", instance="a", operation="read", le="1"}
+        values: 0+66000x20
+      - series: shiftkv_http_request_duration_seconds_bucket{job="shiftkv", instance="a", operation="read", le="+Inf"}
+        values: 0+66000x20
+      - series: shiftkv_http_request_duration_seconds_count{job="shiftkv", instance="b", operation="read", code="200"}
+        values: 0+6000x20
+      - series: shiftkv_http_request_duration_seconds_count{job="shiftkv", instance="b", operation="read", code="503"}
+        values: 0x10 600+600x9
+      - series: shiftkv_http_request_duration_seconds_bucket{job="shiftkv", instance="b", operation="read", le="0.5"}
+        values: 0+6000x20
+      - series: shiftkv_http_request_duration_seconds_bucket{job="shiftkv", instance="b", operation="read", le="1"}
+        values: 0+6000x20
+      - series: shiftkv_http_request_duration_seconds_bucket{job="shiftkv", instance="b", operation="read", le="+Inf"}
+        values: 0+6000x20
+      - series: shiftkv_http_request_duration_seconds_count{job="shiftkv", instance="c", operation="read", code="200"}
+        values: 0+6000x20
+      - series: shiftkv_http_request_duration_seconds_bucket{job="shiftkv", instance="c", operation="read", le="0.5"}
+        values: 0+6000x20
+      - series: shiftkv_http_request_duration_seconds_bucket{job="shiftkv", instance="c", operation="read", le="1"}
+        values: 0+6000x20
+      - series: shiftkv_http_request_duration_seconds_bucket{job="shiftkv", instance="c", operation="read", le="+Inf"}
+        values: 0+6000x20
+      - series: shiftkv_http_request_duration_seconds_count{job="shiftkv", instance="d", operation="read", code="200"}
+        values: 0+6000x20
+      - series: shiftkv_http_request_duration_seconds_bucket{job="shiftkv", instance="d", operation="read", le="0.5"}
+        values: 0+6000x20
+      - series: shiftkv_http_request_duration_seconds_bucket{job="shiftkv", instance="d", operation="read", le="1"}
+        values: 0+6000x20
+      - series: shiftkv_http_request_duration_seconds_bucket{job="shiftkv", instance="d", operation="read", le="+Inf"}
+        values: 0+6000x20
+    alert_rule_test:
+      - {alertname: ShiftkvReadsFailing, eval_time: 10m, exp_alerts: []}
+      - {alertname: ShiftkvReadsSlow, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvReadsFailing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, severity: critical}
+            exp_annotations:
+              summary: At over a quarter of the nodes, over 1% of read attempts end with a server error.
+              runbook: docs/runbook.md#attack
 
   - name: an expiring certificate and an unfinished upgrade
     interval: 1m

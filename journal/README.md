@@ -474,6 +474,8 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | `status` named no cause for a shard without a lease | fixed | [missing-lease-has-no-diagnosis](bug-missing-lease-has-no-diagnosis.md) |
 | `cluster retire` accepted a successor that lacked writes | fixed | [retirement-loses-writes](bug-retirement-loses-writes.md) |
 | A node that missed the retirement served stale keys | fixed | [retired-cluster-serves-stale-keys](bug-retired-cluster-serves-stale-keys.md) |
+| A create-only token can create a deleted key again | open | [create-only-revives-deleted-key](bug-create-only-revives-deleted-key.md) |
+| A flood alone fired `ShiftkvReadsFailing` | fixed | [flood-fires-read-alert](bug-flood-fires-read-alert.md) |
 | A Raft message of a negative type made a node panic | fixed | [negative-raft-type](bug-negative-raft-type.md) |
 | After the loss of a distant zone, reads of its last writes wait for an election | open, in whole or in part | [reads-wait-for-distant-election](bug-reads-wait-for-distant-election.md) |
 | Writes are slow for seconds after one of two zones returns | open | [slow-writes-after-second-zone-returns](bug-slow-writes-after-second-zone-returns.md) |

@@ -124,7 +124,7 @@ function addSigningKey(string $newsroom, string $keyFile): void
 function publishManifest(string $newsroom, string $article, string $keyFile, string $manifestFile): void
 {
     $key = "newsrooms/$newsroom/manifests/$article";
-    $payload = (string) file_get_contents($manifestFile);
+    $payload = preg_replace('/^\xEF\xBB\xBF/', '', (string) file_get_contents($manifestFile)); // A byte order mark
     json_decode($payload, flags: JSON_THROW_ON_ERROR);
     // The signature covers $key, so that a valid manifest cannot be copied to another article.
     $message = encodeJson(['manifest-v1', $key, $payload]);

@@ -94,7 +94,11 @@ publish_manifest() {
 	local key=newsrooms/$1/manifests/$2 signature
 	get_public_key "$3" >/dev/null
 	# The signature covers the key, so that a valid manifest cannot be copied to another article.
-	jq -cj --null-input --arg key "$key" '["manifest-v1", $key, (input | tojson)]' "$4" >"$work_directory/message"
+	iconv -f UTF-8 -t UTF-8 <"$4" >"$work_directory/payload" || exit_with_error "$4 must be UTF-8"
+	# The payload stays text, because jq rounds large numbers. Only jq would escape U+007F in the signed message.
+	jq -cj --null-input --arg key "$key" --rawfile text "$work_directory/payload" '
+		($text | ltrimstr("\ufeff") | split("\u007f") | join("\\u007f")) as $payload | $payload | fromjson | ["manifest-v1", $key, $payload]
+	' >"$work_directory/message"
 	signature=$(openssl pkeyutl -sign -rawin -inkey "$3" -in "$work_directory/message" | openssl base64 -A)
 	jq -c --arg signature "$signature" '{payload: .[2], $signature}' "$work_directory/message" >"$work_directory/value"
 	# The index changes only once the manifest is saved, so it never lists an absent one.

@@ -85,6 +85,8 @@ func TestLostShardIsRestoredAlone(t *testing.T) {
 	for _, id := range lost {
 		requireNoError(t, syscall.Kill(cluster.Nodes[id].PID, syscall.SIGKILL))
 	}
+	// A frozen cluster refuses the restore, so this must not wait for the lost shard.
+	start("cluster unfreeze").requireExit(t, 0, "")
 	start("backup restore %s --shard %d", backupPath, shard).requireExit(t, 1, "--accept-data-loss")
 	start("%s", restore).requireExit(t, 1, "still in the roster")
 	remove := fmt.Sprintf("node remove %s --lost-shard %d", strings.Trim(fmt.Sprint(lost), "[]"), shard)

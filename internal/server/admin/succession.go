@@ -21,8 +21,8 @@ const maxSuccessorListSize = 1 << 20
 
 func (s *Service) getClusterID() string { return hex.EncodeToString(s.Genesis.ClusterID[:]) }
 
-// ChangeSuccession implements adminapi.ChangeSuccession. Like a revocation, it also commits in every shard, so
-// that a node that has missed the change can neither commit a write after a freeze, nor answer a read after a retirement.
+// ChangeSuccession implements adminapi.ChangeSuccession. A freeze and a retirement also commit in every shard, so
+// that a node that has missed them can neither commit a write nor answer a read. Other changes must succeed with a lost shard.
 func (s *Service) ChangeSuccession(ctx context.Context, actor wire.Token, change adminapi.SuccessionChange) (adminapi.Succession, error) {
 	var record wire.Succession
 	var previous api.Catalog
@@ -40,13 +40,14 @@ func (s *Service) ChangeSuccession(ctx context.Context, actor wire.Token, change
 		return adminapi.Succession{}, err
 	}
 	gossipEnded := time.After(gossipDuration)
-	var shardUpdate wire.MetadataUpdate = &wire.CatalogFloor{CatalogVersion: version}
-	if record.IsRetired() {
-		shardUpdate = &wire.Retirement{CatalogVersion: version}
-	}
 	result := adminapi.Succession{
 		ClusterID: s.getClusterID(), Predecessors: record.Predecessors, IsFrozen: record.IsFrozen, SuccessorID: record.SuccessorID,
-		PendingShardCount: s.updateDataShards(ctx, shardUpdate),
+	}
+	switch {
+	case record.IsRetired():
+		result.PendingShardCount = s.updateDataShards(ctx, &wire.Retirement{CatalogVersion: version})
+	case record.IsFrozen:
+		result.PendingShardCount = s.raiseCatalogFloors(ctx, version)
 	}
 	if len(change.Predecessors) > 0 {
 		list, _ := publicapi.NewRosterList(result.ClusterID, version, previous.Nodes)

@@ -91,6 +91,14 @@ class ProgramChecks:
         self.assertEqual(len(json.loads(client.get(f"keys/{self.newsroom}/signing").value)["keys"]), 2)
         self.assertEqual([json.loads(self.verify_article(article)) for article in self.get_articles()], [MANIFEST] * 2)
 
+    def test_manifest_with_a_byte_order_mark_keeps_its_numbers(self):
+        manifest = {"id": 2**63 + 1, "title": "\x7f"}
+        text = json.dumps(manifest, ensure_ascii=False, indent=1)
+        (self.directory / "manifest.json").write_text(text, encoding="utf-8-sig", newline="\r\n")
+        self.run_command(*self.program, "add-key", self.newsroom, "first.pem")
+        self.run_command(*self.format_publish_command("a"))
+        self.assertEqual(json.loads(self.verify_article("a")), manifest)
+
     def test_crash_after_the_first_write_is_harmless(self):
         def kill_after_write(exchange):
             response = exchange.forward_request()
@@ -139,8 +147,8 @@ class ProgramChecks:
     def test_invalid_input_writes_nothing(self):
         self.run_command(*self.format_publish_command("a/b"), is_error_expected=True)
         self.run_command(*self.format_publish_command("a", "manifest.json"), is_error_expected=True)
-        for text in ("", "{"):
-            (self.directory / "manifest.json").write_text(text)
+        for text in ("", "{", '{"title": "é"}'):
+            (self.directory / "manifest.json").write_text(text, encoding="latin-1")
             self.run_command(*self.format_publish_command("a"), is_error_expected=True)
         self.assertEqual(cluster.run_command("list", f"newsrooms/{self.newsroom}/"), "")
 
