@@ -480,5 +480,6 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | After the loss of a distant zone, reads of its last writes wait for an election | open, in whole or in part | [reads-wait-for-distant-election](bug-reads-wait-for-distant-election.md) |
 | Writes are slow for seconds after one of two zones returns | open | [slow-writes-after-second-zone-returns](bug-slow-writes-after-second-zone-returns.md) |
 | One client, or the onset of congestion, stops the first reads of all followers of a node | fixed | [watch-read-budget-debt](bug-watch-read-budget-debt.md) |
+| Slow followers of one address end the fast followers of another | fixed | [watch-event-payer](bug-watch-event-payer.md) |
 | One slow probe keeps a client in a far zone | fixed | [one-probe-hides-near-zone](bug-one-probe-hides-near-zone.md) |
 | W3 is missed when half of the followers of 128 nodes on one machine reconnect at once | mitigated, not measured again | [watch-clients](watch-clients.md#runs) |

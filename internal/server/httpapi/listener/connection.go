@@ -196,8 +196,8 @@ func addAndCheckBoundary(total *atomic.Int64, count int, interval int64) bool {
 	return total.Add(int64(count))%interval < int64(count)
 }
 
-// interrupt closes the socket under the code that serves it, which then calls Close.
-func (connection *Connection) interrupt() {
+// Interrupt closes the socket under the code that serves it, which then calls Close.
+func (connection *Connection) Interrupt() {
 	_ = connection.Conn.Close()
 	if polled := connection.polled.Load(); polled != nil {
 		polled.signalInput()

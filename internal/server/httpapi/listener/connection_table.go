@@ -152,7 +152,7 @@ func (table *ConnectionTable) expireIdleConnections() {
 		for _, candidate := range slices.Backward(table.connections) {
 			if candidate.getIdleDuration(now) >= idleTimeout {
 				table.remove(candidate)
-				candidate.interrupt()
+				candidate.Interrupt()
 			}
 		}
 		table.mutex.Unlock()
@@ -162,7 +162,7 @@ func (table *ConnectionTable) expireIdleConnections() {
 func (table *ConnectionTable) evict(evicted *Connection) {
 	table.countDrop(&table.droppedCount, evicted.Client)
 	table.remove(evicted)
-	evicted.interrupt()
+	evicted.Interrupt()
 }
 
 // remove needs the mutex, and ignores a connection that it has already removed.
@@ -213,7 +213,7 @@ func (table *ConnectionTable) startDrain() <-chan struct{} {
 	}
 	for _, connection := range table.connections {
 		if !connection.isServing() && !connection.isDrainedByNetHTTP.Load() {
-			connection.interrupt()
+			connection.Interrupt()
 		}
 	}
 	return table.drained
@@ -224,6 +224,6 @@ func (table *ConnectionTable) closeAll() {
 	defer table.mutex.Unlock()
 	for _, connection := range slices.Backward(table.connections) {
 		table.remove(connection)
-		connection.interrupt()
+		connection.Interrupt()
 	}
 }

@@ -107,7 +107,7 @@ func serveEventStream(source EventSource, connection *Connection, writer io.Writ
 	})
 	defer s.closeEventStream()
 	// A deadline would not end an HTTP/2 write whose connection is blocked.
-	timeout := time.AfterFunc(transferTimeout, connection.interrupt)
+	timeout := time.AfterFunc(transferTimeout, connection.Interrupt)
 	defer timeout.Stop()
 	for {
 		timeout.Reset(transferTimeout)
@@ -143,7 +143,7 @@ func (listener *Listener) EndEventStreams(problem *publicapi.Problem) {
 		defer set.mutex.Unlock()
 		for _, s := range ended {
 			if _, isOpen := set.streams[s]; isOpen {
-				s.connection.interrupt()
+				s.connection.Interrupt()
 			}
 		}
 	})

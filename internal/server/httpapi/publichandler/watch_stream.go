@@ -8,12 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
-	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/listener"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/nodeaccess"
 )
@@ -24,66 +21,6 @@ const (
 	// A browser's EventSource reconnects after a time from minRetryMillis to maxRetryMillis.
 	minRetryMillis, maxRetryMillis = 500, 3000
 )
-
-// changeEvent is the encoding of one api.KeyState, which all of its followers share.
-type changeEvent struct {
-	encodeOnce sync.Once
-	// state is nil once encoded is set.
-	state   *api.KeyState
-	encoded []byte
-
-	// A large event counts against a budget while it is being sent, because slow followers can each keep another old one.
-	// The first sender's client pays until the last sender has finished.
-	mutex       sync.Mutex
-	senderCount int
-	payer       listener.ClientAddress
-}
-
-// getEncoding keeps the work off the event loop.
-func (event *changeEvent) getEncoding() []byte {
-	event.encodeOnce.Do(func() {
-		state := event.state
-		result := newBatchResult(&keyRead{key: state.Key, result: api.ReadResult{Version: state.Version, Value: state.Value}})
-		// The copy has no spare capacity.
-		event.encoded = append([]byte(nil), appendJSONEvent(nil, publicapi.WatchEventChange, result)...)
-		state.Value, event.state = nil, nil
-	})
-	return event.encoded
-}
-
-func appendJSONEvent(buffer []byte, name string, document any) []byte {
-	// Both documents have only integers and valid strings. JSON escapes every line break.
-	data, _ := json.Marshal(document)
-	return append(append(append(append(append(buffer, "event: "...), name...), "\ndata: "...), data...), "\n\n"...)
-}
-
-// eventBudget counts the bytes of the large events that are being sent.
-type eventBudget = admission.Pool[listener.ClientAddress, *changeEvent]
-
-func newEventBudget(byteCount int) *eventBudget {
-	return admission.NewPool[listener.ClientAddress, *changeEvent](byteCount)
-}
-
-func (event *changeEvent) tryAddSender(budget *eventBudget, client listener.ClientAddress) bool {
-	event.mutex.Lock()
-	defer event.mutex.Unlock()
-	if event.senderCount == 0 {
-		if !budget.Acquire(client, event, len(event.encoded), 0) {
-			return false
-		}
-		event.payer = client
-	}
-	event.senderCount++
-	return true
-}
-
-func (event *changeEvent) removeSender(budget *eventBudget) {
-	event.mutex.Lock()
-	defer event.mutex.Unlock()
-	if event.senderCount--; event.senderCount == 0 {
-		budget.Release(event.payer, event, len(event.encoded))
-	}
-}
 
 // watchStream carries one watch from the event loop, as an api.Follower, to its connection, as a listener.EventSource.
 // It holds only the newest unsent state of each key and the newest proof, so a slow follower needs no more memory than a fast one.
@@ -190,7 +127,7 @@ func (s *watchStream) TakeBytes(buffer []byte) (data []byte, isLast bool) {
 			return buffer, false
 		case len(buffer)+len(event.getEncoding()) <= maxCopiedEventBytes:
 			buffer = append(buffer, event.encoded...)
-		case event.tryAddSender(s.handler.largeEvents, s.connection.Client):
+		case event.tryAddSender(s.handler.largeEvents, s):
 			s.large, s.largeOffset = event, 0
 		default:
 			s.connection.EvictStalledConnections(time.Now())
@@ -227,7 +164,7 @@ func (s *watchStream) takeEvent(buffer *[]byte) (event *changeEvent, end *public
 }
 
 func (s *watchStream) releaseLargeEvent() {
-	s.large.removeSender(s.handler.largeEvents)
+	s.large.removeSender(s.handler.largeEvents, s)
 	s.large = nil
 }
 

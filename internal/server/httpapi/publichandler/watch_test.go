@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"reflect"
 	"regexp"
@@ -246,6 +247,31 @@ func TestSlowFollowersShareABudgetForLargeEvents(t *testing.T) {
 	if name, _ := admitted.readEvent(); name != "change" {
 		t.Errorf("got the event %s after the stalled follower left", name)
 	}
+}
+
+func TestFastFollowerDoesNotPayForSlowOnesOfAnotherClient(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has a second loopback address")
+	}
+	f := startFixture(t, fixtureConfig{})
+	// One client can pay for two of these events.
+	f.handler.largeEvents = newEventBudget(5 * wire.MaxValueSize)
+	fast := f.openWatch("key=a")
+	f.Transport = f.Transport.Clone()
+	f.Transport.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).DialContext
+	var stalled *openWatch
+	for version := range wire.Version(3) {
+		stalled = f.openWatch("key=a")
+		state := &api.KeyState{Key: "a", Version: 1 + version, Value: bytes.Repeat([]byte("x"), wire.MaxValueSize)}
+		for _, w := range []*openWatch{fast, stalled} {
+			f.ConfigureBackend(func() { w.request.Follower.HandleChange(0, state) })
+			if prefix, err := w.reader.Peek(len("event: change")); string(prefix) != "event: change" {
+				t.Fatalf("version %d starts with %q: %v", state.Version, prefix, err)
+			}
+		}
+		fast.readEvent()
+	}
+	stalled.waitForStop()
 }
 
 func TestStopEndsWatchesAtOnce(t *testing.T) {
