@@ -476,6 +476,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A node that missed the retirement served stale keys | fixed | [retired-cluster-serves-stale-keys](bug-retired-cluster-serves-stale-keys.md) |
 | A create-only token can create a deleted key again | open | [create-only-revives-deleted-key](bug-create-only-revives-deleted-key.md) |
 | A flood alone fired `ShiftkvReadsFailing` | fixed | [flood-fires-read-alert](bug-flood-fires-read-alert.md) |
+| A final token import kept a token that an earlier import had revived | fixed | [final-import-keeps-revoked-token](bug-final-import-keeps-revoked-token.md) |
 | A Raft message of a negative type made a node panic | fixed | [negative-raft-type](bug-negative-raft-type.md) |
 | After the loss of a distant zone, reads of its last writes wait for an election | open, in whole or in part | [reads-wait-for-distant-election](bug-reads-wait-for-distant-election.md) |
 | Writes are slow for seconds after one of two zones returns | open | [slow-writes-after-second-zone-returns](bug-slow-writes-after-second-zone-returns.md) |

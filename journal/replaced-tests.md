@@ -377,4 +377,15 @@ Each of 100 scripts, or its adapted copy, ran once at 9634a06 on a busy machine.
 | Test | Change | Reason |
 |---|---|---|
 | `TestRunningStoreNoticesModifiedFiles` | It syncs Pebble's log before the damage. | It failed once, because its only probe skips a file that is being written. With 30 ms added to each write of the log, the old test fails, and the new one passes 10 of 10 runs. |
-| `TestProxyRemovesWriteID`, and the Python and JavaScript tests of the write ID's header | They remove, change or expect the parameter `write_id`. | [The ID moved to the URL.](bug-removed-write-id.md) |
+
+## The write ID in the URL
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `TestProxyRemovesWriteID`, and the Python and JavaScript tests of the write ID's header | As strict | They remove, change or expect the parameter `write_id` instead of the header, with the same outcomes. The case that must be saved now removes both headers. |
+
+## Provisional tokens, unreviewed
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestTokensOfALostClusterNeedTheLaterRevocations`, `TestTokenRecordHasEveryField` | The first also expects `provisional` in the imported token. The second exempts that field. | [The importing cluster sets it.](bug-final-import-keeps-revoked-token.md) |

@@ -133,3 +133,27 @@ func TestNodeThatMissedTheRetirementServesNoKey(t *testing.T) {
 		}
 	}
 }
+
+func TestFinalTokenImportRevokesWhatAnEarlierOneRevived(t *testing.T) {
+	t.Parallel()
+	old := startCluster(t, 1)
+	kept, stolen := old.runCommand("token create --role write --holder kept"), old.runCommand("token create --role write --holder stolen")
+	snapshot := old.getPath("tokens.json")
+	old.runDataCommand("token export " + snapshot)
+	old.runCommand("token revoke --holder stolen")
+	successor := old.startRestoredCluster()
+	listPath := successor.succeed(old)
+	successor.runCommand("token import --accept-later-revocations " + snapshot)
+	created := successor.runCommand("token create --role write --holder created")
+
+	old.runCommand("cluster retire --accept-data-loss " + listPath)
+	old.runDataCommand("token export " + snapshot)
+	requireContains(t, successor.runCommand("token import --dry-run "+snapshot), getTokenID(stolen))
+	successor.requireWriteStatus(stolen, http.StatusOK)
+	for range 2 {
+		successor.runCommand("token import " + snapshot)
+		successor.requireWriteStatus(stolen, http.StatusUnauthorized)
+		successor.requireWriteStatus(kept, http.StatusOK)
+		successor.requireWriteStatus(created, http.StatusOK)
+	}
+}

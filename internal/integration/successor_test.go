@@ -215,7 +215,8 @@ func TestTokensOfALostClusterNeedTheLaterRevocations(t *testing.T) {
 	successor.runCommand(accepted + "--dry-run " + snapshot)
 	successor.requireWriteStatus(kept, http.StatusUnauthorized)
 	requireContains(t, successor.runCommand(accepted+snapshot), "Imported 1 tokens")
-	requireContains(t, successor.runCommand("token list --json --holder kept"), description)
+	provisional := strings.Replace(description, `"rate_limit":9`, `"rate_limit":9,"provisional":true`, 1)
+	requireContains(t, successor.runCommand("token list --json --holder kept"), provisional)
 	successor.requireWriteStatus(kept, http.StatusOK)
 	for _, token := range []string{manager, child, operator, old.token} {
 		successor.requireWriteStatus(token, http.StatusUnauthorized)

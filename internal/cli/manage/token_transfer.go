@@ -66,7 +66,7 @@ The command needs the token of "shiftkv cluster init", and can be repeated.
 
 The file must be from after "shiftkv cluster retire", so that it has every revocation. If the old cluster is lost, list
 the revocations since the file's time with --revoked and --revoked-holder, and add --accept-later-revocations.
-That imports only the tokens whose one role is write.`,
+That imports only the tokens whose one role is write. A later import of a final file revokes those that it lacks.`,
 		Example: "  shiftkv token import tokens.json",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -116,8 +116,42 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 	if options.isDryRun {
 		format = "Would import %d tokens, and leave out %d that this cluster has revoked.\n"
 	}
-	_, err = fmt.Fprintf(s.output, format, total.StoredCount, total.RevokedCount)
-	return err
+	if _, err = fmt.Fprintf(s.output, format, total.StoredCount, total.RevokedCount); err != nil || !isFinal {
+		return err
+	}
+	return s.revokeProvisionalTokens(ctx, records, options.isDryRun)
+}
+
+// revokeProvisionalTokens revokes the tokens from an earlier snapshot that finalRecords lacks.
+func (s *session) revokeProvisionalTokens(ctx context.Context, finalRecords []publicapi.TokenRecord, isDryRun bool) error {
+	list, err := callAdmin(ctx, s, (*adminapi.Client).ListTokens)
+	if err != nil {
+		return err
+	}
+	isFinal := map[string]bool{}
+	for _, record := range finalRecords {
+		isFinal[record.SHA256[:2*wire.TokenIDSize]] = true
+	}
+	var ids []string
+	for _, token := range list.Tokens {
+		if token.IsProvisional && !isFinal[token.ID] {
+			ids = append(ids, token.ID)
+		}
+	}
+	if len(ids) > 0 {
+		s.reportf("An earlier import has stored %d tokens that this final file lacks.", len(ids))
+	}
+	for batch := range slices.Chunk(ids, adminapi.MaxTokensPerRequest) {
+		// Such a token can only write, so it has created none.
+		revocation, err := s.startRevocation(ctx, revokeOptions{request: adminapi.RevokeTokensRequest{IDs: batch, KeepsCreated: true, IsDryRun: isDryRun}}, false)
+		if err == nil && !isDryRun {
+			err = s.finishRevocation(ctx, revocation)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *session) selectImportedTokens(records []publicapi.TokenRecord, options tokenImportOptions, isFinal bool) (selected []publicapi.TokenRecord, err error) {
@@ -137,7 +171,7 @@ func (s *session) selectImportedTokens(records []publicapi.TokenRecord, options 
 		if isFinal || token.Roles == wire.RoleWrite {
 			selected = append(selected, publicapi.NewTokenRecord(token))
 		} else {
-			s.reportf("Leaving out token %s of %q, which can do more than write. Issue a new one.", admin.GetTokenID(token.Hash), token.Holder)
+			s.reportf("Leaving out token %s of %q, which has another role than write. Issue a new one.", admin.GetTokenID(token.Hash), token.Holder)
 		}
 	}
 	if len(selected) == 0 {

@@ -118,6 +118,8 @@ type Token struct {
 	CreatedAt time.Time `json:"created_at"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	RateLimit uint32    `json:"rate_limit"`
+	// IsProvisional means that the token was imported with AcceptsLaterRevocations.
+	IsProvisional bool `json:"provisional,omitempty"`
 }
 
 // TokenList is the body of GET /v1/tokens.

@@ -42,7 +42,7 @@ type TokenSnapshot struct {
 	NextAfter string `json:"next_after,omitempty"`
 }
 
-// TokenRecord has every field of a wire.Token.
+// TokenRecord has every field of a wire.Token but IsProvisional, which the importing cluster sets.
 type TokenRecord struct {
 	SHA256           string           `json:"sha256"`
 	Roles            wire.Roles       `json:"roles"`

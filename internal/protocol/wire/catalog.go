@@ -118,6 +118,8 @@ type Token struct {
 	FurtherPrefixes PrefixList
 	// IsCreateOnly restricts RoleWrite to storing keys that are absent.
 	IsCreateOnly bool
+	// IsProvisional marks a token from a predecessor's snapshot that was not final. A final one revokes it, unless it has it too.
+	IsProvisional bool
 }
 
 // Settings control maintenance in the whole cluster.

@@ -59,8 +59,8 @@ func (s *Service) ChangeSuccession(ctx context.Context, actor wire.Token, change
 
 // checkSuccessorIsCurrent refuses unless the keys can no longer change under catalog, and are those at restoredCount.
 func (s *Service) checkSuccessorIsCurrent(ctx context.Context, catalog api.Catalog, restoredCount wire.ChangeCount) error {
-	const advice = `make a backup of the frozen cluster, restore it with --delete-extra-keys, and repeat "shiftkv cluster succeed". ` +
-		"To make the remaining keys unreadable instead, add --accept-data-loss"
+	const advice = `make a backup of the frozen cluster. If the successor has no writes of its own, restore that with --delete-extra-keys, ` +
+		`and repeat "shiftkv cluster succeed". Otherwise keep the backup, and add --accept-data-loss`
 	if !catalog.Succession.IsFrozen {
 		return adminapi.ErrRefused.WithDetail("the cluster is not frozen, so it may have writes that its successor lacks: freeze it, %s", advice)
 	}

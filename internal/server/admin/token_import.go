@@ -31,7 +31,7 @@ func (s *Service) ImportTokens(ctx context.Context, actor wire.Token, request ad
 		if tokens[index], err = parseTokenRecord(record, actor); err != nil {
 			return result, publicapi.ErrMalformedRequest.WithDetail("%v", err)
 		}
-		if !isFinal && record.Roles != wire.RoleWrite {
+		if tokens[index].IsProvisional = !isFinal; !isFinal && record.Roles != wire.RoleWrite {
 			return result, adminapi.ErrRefused.WithDetail("token %s can do more than write, and may have been revoked after the snapshot", GetTokenID(tokens[index].Hash))
 		}
 	}

@@ -145,7 +145,7 @@ func describeTokens(tokens []wire.Token) []adminapi.Token {
 		documents[index] = adminapi.Token{
 			ID: GetTokenID(token.Hash), Roles: config.FormatRoles(token.Roles), Prefix: token.Prefix, Holder: token.Holder,
 			Issuers: getIssuers(token), CreatedAt: convertTimestamp(token.CreatedAt), ExpiresAt: convertTimestamp(token.ExpiresAt),
-			RateLimit: token.RateLimit, Ancestors: token.Ancestors.GetIDs(), IsCreateOnly: token.IsCreateOnly,
+			RateLimit: token.RateLimit, Ancestors: token.Ancestors.GetIDs(), IsCreateOnly: token.IsCreateOnly, IsProvisional: token.IsProvisional,
 		}
 		if token.Prefix != "" {
 			documents[index].Prefixes = token.GetPrefixes()
