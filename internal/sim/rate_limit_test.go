@@ -129,3 +129,28 @@ func TestFloodedKeepersAddAtMostTheirOwnBuckets(t *testing.T) {
 		})
 	}
 }
+
+func TestRateLimitHoldsAcrossDistantSites(t *testing.T) {
+	for _, limit := range []uint32{10, 500} {
+		t.Run(fmt.Sprint(limit), func(t *testing.T) {
+			config := newConfig()
+			config.NodeCount = 48
+			newSiteProfile(160*time.Millisecond, 220*time.Millisecond, 300*time.Millisecond).applySites(&config)
+			f := startFixture(t, config)
+			f.RunFor(10 * time.Second)
+			honest := f.offerWrites(limit, int(limit), f.ListNodes())
+			f.require(honest.refused+honest.failed == 0, "within the limit, got %+v", honest)
+
+			// The last writes ask several distant keepers in turn, and so get permits after the offers have ended.
+			startedAt, seconds := f.Now(), 0.0
+			recordMessages(f, func(_ message, grant *wire.PermitGrant) bool {
+				if grant.Count > 0 {
+					seconds = (f.Now() - startedAt).Seconds()
+				}
+				return false
+			})
+			counts := f.offerWrites(limit, 4*int(limit), f.ListNodes())
+			f.require(counts.granted >= honest.granted && float64(counts.granted) <= float64(limit)*(seconds+2)+1, "got %+v in %.2f s", counts, seconds)
+		})
+	}
+}
