@@ -7,15 +7,17 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
-	// A follower gets a proof after heartbeatInterval, and with a change after minProofInterval. A watch ends if it has none for maxSilence.
-	heartbeatInterval = 1500 * time.Millisecond
-	minProofInterval  = 500 * time.Millisecond
-	maxSilence        = 2 * time.Second
+	// A follower gets a proof with the first results of a poll after heartbeatInterval, which saves the process a wake-up, or
+	// else after maxHeartbeatInterval. It gets one with a change after minProofInterval. A watch ends if it has none for maxSilence.
+	heartbeatInterval, maxHeartbeatInterval = 1450 * time.Millisecond, 1750 * time.Millisecond
+	minProofInterval                        = 500 * time.Millisecond
+	maxSilence                              = 2 * time.Second
 	// sweepInterval is the granularity of those times.
 	sweepInterval = 50 * time.Millisecond
 	// A watch ends at an age from minLifetime to maxLifetime.
@@ -60,7 +62,8 @@ type followerTable struct {
 	// heartbeats has all followers in the order of provenAt. starting has those without a proof, and some that have ended.
 	heartbeats list.List
 	starting   []*follower
-	isSweeping bool
+	// sweep, unless nil, runs refreshFollowers if no results arrive.
+	sweep env.Timer
 }
 
 func (t *followerTable) addFollower(request api.WatchRequest) (stop func(), err error) {
@@ -79,7 +82,9 @@ func (t *followerTable) addFollower(request api.WatchRequest) (stop func(), err 
 	added.expiresAt = now + minLifetime + t.endpoint.DrawDuration(maxLifetime-minLifetime-maxSilence)
 	added.element, t.starting = t.heartbeats.PushBack(added), append(t.starting, added)
 	t.limitMemory()
-	t.scheduleSweep()
+	if t.sweep == nil {
+		t.scheduleSweep()
+	}
 	return func() { t.removeFollower(added) }, nil
 }
 
@@ -167,8 +172,8 @@ func (t *followerTable) publishState(key *followedKey) {
 	}
 }
 
-// refreshStartingFollowers follows an advance of some shards' proofs.
-func (t *followerTable) refreshStartingFollowers() {
+// refreshFollowers sends the first proofs and the heartbeats that are due, and ends the watches that cannot get one in time.
+func (t *followerTable) refreshFollowers() {
 	now := t.endpoint.Clock.Now()
 	t.starting = slices.DeleteFunc(t.starting, func(f *follower) bool {
 		if f.element != nil && !f.hasProof {
@@ -176,6 +181,17 @@ func (t *followerTable) refreshStartingFollowers() {
 		}
 		return f.element == nil || f.hasProof
 	})
+	for element := t.heartbeats.Front(); element != nil && now-element.Value.(*follower).provenAt >= heartbeatInterval; {
+		f := element.Value.(*follower)
+		element = element.Next()
+		if staleShard := t.refreshFollower(f, now, true); staleShard != 0 && now-f.provenAt >= maxSilence-sweepInterval {
+			t.status.UnavailableCount++
+			t.endFollower(f, api.ErrUnavailable, staleShard)
+		} else if now >= f.expiresAt {
+			t.endFollower(f, api.ErrMaxWatchAge, 0)
+		}
+	}
+	t.scheduleSweep()
 }
 
 // refreshFollower sends f the states that it lacks, and with isProofDue a proof, if all keys have a recent one.
@@ -208,26 +224,12 @@ func (t *followerTable) refreshFollower(f *follower, now time.Duration, isProofD
 }
 
 func (t *followerTable) scheduleSweep() {
-	if first := t.heartbeats.Front(); first != nil && !t.isSweeping {
-		t.isSweeping = true
-		t.endpoint.Clock.RunAfter(max(first.Value.(*follower).provenAt+heartbeatInterval-t.endpoint.Clock.Now(), sweepInterval), t.sweepFollowers)
+	if t.sweep != nil {
+		t.sweep.Stop()
+		t.sweep = nil
 	}
-}
-
-// sweepFollowers sends the heartbeats that are due, and ends the watches that cannot get one in time.
-func (t *followerTable) sweepFollowers() {
-	now := t.endpoint.Clock.Now()
-	for element := t.heartbeats.Front(); element != nil && now-element.Value.(*follower).provenAt >= heartbeatInterval; {
-		f := element.Value.(*follower)
-		element = element.Next()
-		if staleShard := t.refreshFollower(f, now, true); staleShard != 0 && now-f.provenAt >= maxSilence-sweepInterval {
-			t.status.UnavailableCount++
-			t.endFollower(f, api.ErrUnavailable, staleShard)
-		} else if now >= f.expiresAt {
-			t.endFollower(f, api.ErrMaxWatchAge, 0)
-		}
+	if first := t.heartbeats.Front(); first != nil {
+		delay := first.Value.(*follower).provenAt + maxHeartbeatInterval - t.endpoint.Clock.Now()
+		t.sweep = t.endpoint.Clock.RunAfter(max(delay, sweepInterval), t.refreshFollowers)
 	}
-	t.starting = slices.DeleteFunc(t.starting, func(f *follower) bool { return f.element == nil })
-	t.isSweeping = false
-	t.scheduleSweep()
 }

@@ -52,7 +52,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 		pool:   newFollowerPool(endpoint.Random, config),
 		resume: resumeCodec{clusterSeed: binary.LittleEndian.Uint64(config.ClusterID[:])},
 	}
-	polls.listShards, polls.onChanges, polls.onResults = s.keys.listShards, s.keys.applyChanges, s.followers.refreshStartingFollowers
+	polls.listShards, polls.onChanges, polls.onResults = s.keys.listShards, s.keys.applyChanges, s.followers.refreshFollowers
 	s.keys.onState = s.followers.publishState
 	return s
 }
