@@ -4,6 +4,8 @@ Each `bug-*.md` file describes one bug. The other files record design decisions 
 
 [Clients in a congestion](clients-in-a-congestion.md) explains why warm readers missed more reads than cold ones.
 
+[Watches](watches.md) compares the ways in which a node can learn of changes, and measures their cost.
+
 The tables give the state of every reported bug. An impossible fix has its argument in the linked file.
 
 ## Reproduction scripts of 17a5f10
