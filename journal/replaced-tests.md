@@ -344,6 +344,10 @@ Each of 100 scripts, or its adapted copy, ran once at 9634a06 on a busy machine.
 |---|---|---|
 | `TestWriteCost` | The limit is 50 datagrams a write instead of 47.5. | Segments keep the values that are overwritten before their offload: 48.3 datagrams instead of 45.8. |
 | `TestFreshValuesSettleInBatchesAndLeaveNoGarbage` | It allows one object for each segment in the shard's status. | Segments are live objects. |
+| `TestDiskUseLevelsOff` | It retains superseded values, for 10 s instead of an hour. | The feed grows until its retention, and the run lasts 3 minutes. The limits are unchanged. |
+| `FuzzHandleMessage` | Its run must have 60 kinds of message instead of 56. | The feed adds four, which it now fuzzes too. |
+| The seeds' search for a stored object | It ignores segments. | No relocation moves them. |
+| The seeds' check that a node refuses a disk with a flipped bit | It exempts the queue of retained values. | A node reads that later, and skips a batch that fails its checksum. |
 | The simulator's fixture, and a third of the seeds | They set `SkipsValueRetention`. | Superseded values then go as early as before, so the retention hides no early deletion. |
 
 ## Changed for the retry storm, unreviewed

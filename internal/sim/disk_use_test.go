@@ -30,7 +30,10 @@ func TestDiskUseLevelsOff(t *testing.T) {
 		"moving key range": func(step history.KeyIndex) (history.KeyIndex, history.KeyIndex) { return step + liveKeyCount, step },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, newMaintenanceConfig())
+			// The change feed keeps everything for its retention, which must be short against a third of the run.
+			config := newMaintenanceConfig()
+			config.Settings.FeedRetention, config.Tuning.SkipsValueRetention, config.Tuning.SegmentSize = 10*time.Second, false, 4<<10
+			f := startFixture(t, config)
 			f.SetLayoutFrozen(false)
 			lost := dropMessages(f, func(message, *wire.DeleteNotice) bool { return f.Random.IntN(10) == 0 })
 			var byteSums, pageSums [3]int

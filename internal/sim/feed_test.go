@@ -239,11 +239,12 @@ func TestFeedSurvivesTheReplacementOfEachDisk(t *testing.T) {
 	consumer := f.startConsumer()
 	// The tail has a superseded value too.
 	changeCount := f.supersedeValues() + len(f.putKeys(1, objectSize)) + len(f.putKeys(1, objectSize))
+	f.SetLayoutFrozen(false)
 	for _, node := range f.ListNodes() {
 		f.restartWithEmptyDisks(node)
-		f.rotate(2)
-		f.pollUntil("the refill", func() bool { return !f.getReport(node).IsRefilling })
+		f.pollUntil("the refill, and groups with the new disk", func() bool { return !f.getReport(node).IsRefilling })
 	}
+	f.freezeLayout()
 	f.requireMirror(consumer)
 	f.require(consumer.ChangeCount == changeCount, "got %d of %d changes", consumer.ChangeCount, changeCount)
 }

@@ -24,7 +24,7 @@ const (
 	// maxFuzzEventCount ends a run whose input has made the cluster very busy, as a tiny epoch does.
 	maxFuzzEventCount = 200_000
 	// messageKindCount is the number of message types of wire.FormatVersion.
-	messageKindCount = 56
+	messageKindCount = 60
 )
 
 func ignoreResult[Result any](Result, error) {}

@@ -1,5 +1,5 @@
 // Package feed keeps and serves the change feed. The state machine numbers each shard's changes, and holds the newest in
-// its tail (index.ChangeLog). The keeper of the shard's leader moves them to segments in the p-store, and expires
+// its tail (index.ChangeLog). The keeper of a member moves them to segments in the p-store, and expires
 // them. A Reader on any node answers a consumer, whose cursor is its only state.
 package feed
 
@@ -42,12 +42,13 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 	}
 }
 
-// Schedule starts the updates that are due in a shard that this node leads.
-func (f *Feed) Schedule(state *index.State) {
+// Schedule starts the updates that are due in a shard of which this node is a member.
+func (f *Feed) Schedule(state *index.State, isLeader bool) {
 	log := state.GetChangeLog()
 	if (log.GetSegmentCount() > 0 || log.GetTailSize() > 0) && f.keeper.directory.Catalog.Version >= state.Metadata.CatalogVersion {
-		f.keeper.schedule(state)
-		f.mover.schedule(state)
+		if f.keeper.schedule(state, isLeader); isLeader {
+			f.mover.schedule(state)
+		}
 	}
 }
 

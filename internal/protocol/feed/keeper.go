@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -16,6 +17,12 @@ const (
 	maxSizeFactor   = 16
 	// maxSegmentsPerUpdate bounds the puts that a leader runs at a time.
 	maxSegmentsPerUpdate = 8
+	// A member's turn lasts turnDuration. It starts no update in the last turnMargin, so that the next member sees its segments.
+	turnDuration, turnMargin = 3 * time.Second, time.Second
+	// From a tail of backlogSizeFactor times the configured size of a segment on, the leader stores the segments.
+	backlogSizeFactor = 3 * maxSizeFactor
+	// Unless there is a backlog, a holder waits up to segmentSyncDelay for a sync to share, and the put hedges that much later.
+	segmentSyncDelay = 200 * time.Millisecond
 	// planInterval is the least time between two passes over a shard's log.
 	planInterval = 50 * time.Millisecond
 	// An update that only expires changes waits until the oldest is overdue by the retention over expirySlackDivisor.
@@ -24,8 +31,8 @@ const (
 	shortageRetention = 10 * time.Second
 )
 
-// keeper moves the tails of the shards that this node leads to segments, and expires their changes. No write waits
-// for it: if it falls behind, the state machine drops the oldest changes.
+// keeper moves the tails of this node's shards to segments, and as a leader expires their changes. No write waits for
+// it: if it falls behind, the state machine drops the oldest changes.
 type keeper struct {
 	services
 	segmentSize int
@@ -33,19 +40,24 @@ type keeper struct {
 	nextPlanAt []time.Duration
 }
 
-func (k *keeper) schedule(state *index.State) {
+func (k *keeper) schedule(state *index.State, isLeader bool) {
 	shard, now := state.Shard, k.endpoint.Clock.Now()
 	if now < k.nextPlanAt[shard] {
 		return
 	}
 	k.nextPlanAt[shard] = now + planInterval
-	expiredSequence, isOverdue := k.findExpiredChanges(state.GetChangeLog())
-	runs := k.selectRuns(state)
+	expiredSequence, isOverdue, runs := uint64(0), false, k.selectRuns(state, isLeader)
+	if isLeader {
+		expiredSequence, isOverdue = k.findExpiredChanges(state.GetChangeLog())
+	}
 	if len(runs) == 0 && !isOverdue {
 		return
 	}
 	k.nextPlanAt[shard] = math.MaxInt64
 	u, segments := k.newUpdate(state), make([]wire.Segment, len(runs))
+	if len(runs) < maxSegmentsPerUpdate {
+		u.syncDelay = segmentSyncDelay
+	}
 	rpc.RunParallel(len(runs), len(runs), func(index int, done func(error)) {
 		u.putSegment(runs[index], func(segment wire.Segment, err error) {
 			segments[index] = segment
@@ -86,16 +98,29 @@ func (k *keeper) findExpiredChanges(log *index.ChangeLog) (expiredSequence uint6
 	return expiredSequence, isOverdue
 }
 
+// hasTurn reports whether this member stores the segments now. The leader of a large group is its busiest node, and
+// every member has the tail, so they take turns by the clock. Two that overlap only waste a segment.
+func (k *keeper) hasTurn(state *index.State, isLeader bool) bool {
+	members := k.directory.GetMembers(state.Shard)
+	if len(members) <= groupclient.MaxLocalGroupSize || state.GetChangeLog().GetTailSize() >= backlogSizeFactor*k.segmentSize {
+		return isLeader
+	}
+	// The offset keeps the shards' segments from coinciding.
+	now := uint64(k.endpoint.GetTimestamp()) + uint64(k.directory.GetDescriptor(state.Shard).Group.ID>>1)
+	turn, elapsed := now/uint64(turnDuration.Milliseconds()), now%uint64(turnDuration.Milliseconds())
+	return members[turn%uint64(len(members))] == k.endpoint.Self && elapsed < uint64((turnDuration-turnMargin).Milliseconds())
+}
+
 // selectRuns returns the oldest changes of the tail, in runs that each fill a segment. They end before the first fresh
 // value that is still current, because a value offload will store that anyway, unless the tail is too long to wait.
-func (k *keeper) selectRuns(state *index.State) (runs [][]wire.Change) {
+func (k *keeper) selectRuns(state *index.State, isLeader bool) (runs [][]wire.Change) {
 	log := state.GetChangeLog()
 	segmentSize, remainingSize := k.segmentSize*min(maxSizeFactor, 1+log.GetSegmentCount()/rowsPerSizeStep), log.GetTailSize()
-	if log.TailDependsOnLeavingNodes(k.directory.Catalog.Roster.Holders) {
+	if isLeader && log.TailDependsOnLeavingNodes(k.directory.Catalog.Roster.Holders) {
 		// The mover replaces only segments, so this one need not be full.
 		return [][]wire.Change{listOldestChanges(log, k.segmentSize*maxSizeFactor)}
 	}
-	if remainingSize-state.GetFreshSize() < segmentSize {
+	if !k.hasTurn(state, isLeader) || remainingSize-state.GetFreshSize() < segmentSize {
 		return nil
 	}
 	var run []wire.Change

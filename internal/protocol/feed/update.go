@@ -3,6 +3,7 @@ package feed
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
@@ -17,6 +18,8 @@ type update struct {
 	// holders is the set at the start of the update.
 	holders *placement.HolderSet
 	body    wire.FeedUpdate
+	// syncDelay is that of pstore.Operation.
+	syncDelay time.Duration
 	// copySequences covers every copy that body lists for the first time.
 	copySequences []wire.CopySequence
 }
@@ -31,6 +34,7 @@ func (s *services) newUpdate(state *index.State) *update {
 func (u *update) putObject(data []byte, isValue bool, done func(*wire.Reference, error)) {
 	name, operation := string(binary.BigEndian.AppendUint64(nil, u.endpoint.Random.Uint64())), u.newOperation(u.shard)
 	operation.MaxCopyCount, operation.IsFeedValue = index.MaxFeedCopyCount, isValue
+	operation.SyncDelay = u.syncDelay
 	u.objects.Put(operation, name, data, func(reference *wire.Reference, sequences []wire.CopySequence, err error) {
 		if err == nil {
 			u.copySequences = append(u.copySequences, sequences...)

@@ -417,5 +417,7 @@ func (g *group) finishApplying() {
 	g.reads.releaseReaders()
 	if g.raft.isLeader() {
 		g.hooks.OnLeaderProgress(g.machine.state)
+	} else if g.hooks.OnFollowerProgress != nil {
+		g.hooks.OnFollowerProgress(g.machine.state)
 	}
 }

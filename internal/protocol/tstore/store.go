@@ -54,6 +54,8 @@ type Observer struct {
 type Hooks struct {
 	// OnLeaderProgress runs on a leader after it has applied entries, and at each heartbeat.
 	OnLeaderProgress func(state *index.State)
+	// OnFollowerProgress, unless nil, runs on any other member after it has applied entries.
+	OnFollowerProgress func(state *index.State)
 	// OnSuperseded runs on a leader for the values that the state machine reports as superseded.
 	OnSuperseded func(shard wire.ShardID, values ...*wire.Reference)
 	// OnUnstored runs on a leader for index.Effect.Unstored.
