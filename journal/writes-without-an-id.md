@@ -16,7 +16,7 @@ That promise needed IDs that are unique across nodes and restarts with no stored
 One rule remains: once a request has a result, an identical one changes no value, and gets only an answer that is true both for a copy and for a new request.
 
 **Wrong guess.** Hiding the ID does not remove the need to detect collisions. The nonce has 24 bits, and the first collision bug involved no returned ID: 3 to 8 of 10,000 requests got another's result.
-But a derived ID already contains the request's hash, so the fingerprint of its result was redundant. It is now 64 random bits, the existing check for a reused ID detects a collision, and the coordinator draws again.
+But a derived ID already contains the request's hash, so the fingerprint of its result was redundant. It is now random, apart from [32 bits of the token](bug-undo-reverts-identical-write.md), the existing check for a reused ID detects a collision, and the coordinator draws again.
 
 **Rejected options.** These were judged by reading, and not built.
 

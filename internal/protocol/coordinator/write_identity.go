@@ -24,8 +24,7 @@ func (c *Coordinator) drawWriteID() (id wire.WriteID) {
 func (w *write) setIdentity() {
 	if w.command.Fingerprint = w.computeFingerprint(); w.lacksID {
 		w.command.ID = wire.DeriveWriteID(w.request.ID, w.request.Key, w.command.Fingerprint)
-		// Identical requests may draw the same nonce, so the random bits that the hash has replaced distinguish them.
-		w.command.Fingerprint = binary.BigEndian.Uint64(w.request.ID[wire.DerivedIDPrefixSize-8:])
+		w.command.Fingerprint = wire.DeriveFingerprint(w.request.ID, wire.GetTokenTag(w.request.TokenHash))
 	}
 }
 

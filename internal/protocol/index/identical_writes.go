@@ -21,8 +21,11 @@ func (s *State) selectRepeatedWriteResult(write *wire.Write, identical wire.Writ
 	// An import that started after identical.Version would overwrite that version, and so undo a new request.
 	maySucceedAgain := identical.Status == wire.StatusApplied && !s.imports.MayOverwrite(identical.Version)
 	isUnchanged := isKnown && current == identical.Version || s.isLastChange(write.Record.Key, identical.Version)
+	// The feed lists identical.Version under its own token, so undoing that token would also revert another one's write.
+	// The results of earlier formats have no token, and are in no feed.
+	mayShareVersion := !identical.ID.IsDerived() || wire.HaveSameToken(identical.Fingerprint, write.Fingerprint)
 	switch {
-	case maySucceedAgain && isUnchanged:
+	case maySucceedAgain && isUnchanged && mayShareVersion:
 		return wire.MergedResult{Version: identical.Version}
 	case !isKnown:
 		return wire.MergedResult{Status: wire.StatusLookupRequired}

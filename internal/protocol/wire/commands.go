@@ -20,7 +20,7 @@ type Write struct {
 	NextFormatWrite `msg:",flatten"`
 
 	ID WriteID
-	// Fingerprint detects a reused ID. It is a hash of the request, or random with a derived ID, which has such a hash.
+	// Fingerprint detects a reused ID. It is a hash of the request, or from DeriveFingerprint with a derived ID, which has such a hash.
 	Fingerprint uint64
 	Record      Record
 	Condition   Condition

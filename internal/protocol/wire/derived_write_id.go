@@ -39,6 +39,15 @@ func DeriveWriteID(source WriteID, key string, fingerprint uint64) WriteID {
 	return id
 }
 
+// DeriveFingerprint returns the Write.Fingerprint for a derived ID: 32 bits of token, and 32 of the random bits of source
+// that the hash has replaced. Those distinguish identical requests that draw the same nonce.
+func DeriveFingerprint(source WriteID, token TokenTag) uint64 {
+	return uint64(token)<<32 | uint64(binary.BigEndian.Uint32(source[DerivedIDPrefixSize-4:]))
+}
+
+// HaveSameToken takes two results of DeriveFingerprint.
+func HaveSameToken(first, second uint64) bool { return first>>32 == second>>32 }
+
 // IsDerived reports whether id is a result of DeriveWriteID.
 func (id WriteID) IsDerived() bool { return id[6]>>4 == derivedIDVersion && id.MayBeDerived() }
 
