@@ -25,8 +25,8 @@ import (
 
 // archivedToken is a token that a test has created.
 type archivedToken struct {
-	id, fileFlag string
-	client       *client.Client
+	id, secret, fileFlag string
+	client               *client.Client
 }
 
 func (c *bulkCluster) createArchivedToken(name string, flags ...string) archivedToken {
@@ -34,7 +34,7 @@ func (c *bulkCluster) createArchivedToken(name string, flags ...string) archived
 	writer, err := client.New(client.Config{Endpoints: c.GetEndpoints(), Token: secret})
 	requireNoError(c.T, err)
 	c.Cleanup(writer.Close)
-	return archivedToken{id: admin.GetTokenID(auth.HashSecret(secret)), fileFlag: "--token-file=" + c.writeFile(name, secret), client: writer}
+	return archivedToken{id: admin.GetTokenID(auth.HashSecret(secret)), secret: secret, fileFlag: "--token-file=" + c.writeFile(name, secret), client: writer}
 }
 
 // applyWrites takes "KEY=VALUE" for a put, and "KEY" for a deletion. Any goroutine may call it.
@@ -251,4 +251,44 @@ func TestArchiveOfLostClusterRestoresSuccessorWithItsTokens(t *testing.T) {
 	requireNoError(t, err)
 	old.writeFile("archive/tokens.json", strings.Replace(string(content), "kept", "kepT", 1))
 	startProcess(t, "backup", "verify", directory).requireExit(t, 1, `tokens.json" is damaged`)
+}
+
+// A request without a write ID may be a proxy's copy, but not of another token's request.
+func TestUndoKeepsAWriteWithoutAnIDThatIsIdenticalToTheThiefs(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	thief, keyURL := cluster.createArchivedToken("thief", "--role", "write"), cluster.Nodes[0].URL+"/v1/kv/"
+	cluster.applyWrites(cluster.client, "deleted=original", "overwritten=original")
+	cluster.startCommand("backup", "follow", cluster.getPath("archive"))
+	since := cluster.waitForArchive()
+	for _, request := range []struct {
+		method, key, secret, value string
+		expectedStatus             int
+	}{
+		{http.MethodDelete, "deleted", thief.secret, "", http.StatusOK},
+		{http.MethodDelete, "deleted", cluster.Token, "", http.StatusOK},
+		{http.MethodPut, "overwritten", thief.secret, "new", http.StatusOK},
+		{http.MethodPut, "overwritten", thief.secret, "new", http.StatusOK},
+		{http.MethodPut, "overwritten", cluster.Token, "new", http.StatusPreconditionRequired},
+	} {
+		if status, body := sendRequest(request.method, keyURL+request.key, request.secret, request.value); status != request.expectedStatus {
+			t.Errorf("%s %s returned %d and %q, expected %d", request.method, request.key, status, body, request.expectedStatus)
+		}
+	}
+	cluster.requireRun(0, `"key_counts":{"later_write":1,"restored":1}`, "backup", "undo", cluster.getPath("archive"), "--token-id", thief.id, "--since", since, "--json")
+	cluster.requireContent(map[string]string{"overwritten": "original"})
+}
+
+func TestUndoIsIncompleteIfTheThiefWritesDuringIt(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	thief := cluster.createArchivedToken("thief", "--role", "write")
+	cluster.applyWrites(cluster.client, "a=original", "b=original")
+	cluster.startCommand("backup", "follow", cluster.getPath("archive"))
+	undo := []string{"backup", "undo", cluster.getPath("archive"), "--token-id", thief.id, "--since", cluster.waitForArchive()}
+	cluster.applyWrites(thief.client, "a=forged", "b")
+	proxy := cluster.startInterceptingProxy(isImportRequest, func() { cluster.applyWrites(thief.client, "a=forged again") })
+	requireContains(t, cluster.requireRun(2, "may remain", append(undo, proxy)...), "made 1 more changes during the undo")
+	cluster.requireRun(0, "restored", undo...)
+	cluster.requireContent(map[string]string{"a": "original", "b": "original"})
 }

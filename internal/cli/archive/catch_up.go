@@ -27,7 +27,7 @@ func (a *Archive) catchUp(ctx context.Context, source Source, prefix string) err
 		return err
 	}
 	err := readUntilCaughtUp(ctx, source, a.manifest.Cursor, func(batch client.ChangeBatch) error {
-		last.CompleteUntil = getLaterTime(last.CompleteUntil, batch.CompleteUntil)
+		a.manifest.Cursor, last.CompleteUntil = batch.Cursor, getLaterTime(last.CompleteUntil, batch.CompleteUntil)
 		for index, change := range batch.Changes {
 			if !strings.HasPrefix(change.Key, prefix) {
 				continue
@@ -53,7 +53,7 @@ func (a *Archive) catchUp(ctx context.Context, source Source, prefix string) err
 		return nil
 	})
 	if isLostCursor(err) {
-		last.EndCause, err = describeLostCursor(err), nil
+		a.manifest.Cursor, last.EndCause, err = "", describeLostCursor(err), nil
 	}
 	if err != nil {
 		return err

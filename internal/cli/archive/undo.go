@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,6 +33,8 @@ type UndoResult struct {
 	KeyCounts map[UndoOutcome]int64 `json:"key_counts"`
 	// ChangeCounts has the number of selected changes of each token.
 	ChangeCounts map[string]int64 `json:"change_counts"`
+	// LateChangeCount is the number of changes that the selected tokens made during the undo, and that it has not undone.
+	LateChangeCount int64 `json:"late_change_count,omitempty"`
 	// ValidTokenIDs are the selected tokens that are not revoked.
 	ValidTokenIDs []string `json:"valid_token_ids,omitempty"`
 	// UntracedTokenIDs have written, and were revoked before the archive learned whether a selected token created them.
@@ -43,7 +46,7 @@ type UndoResult struct {
 // IsComplete reports that no key may still have a state that the selected tokens caused.
 func (result UndoResult) IsComplete() bool {
 	counts := result.KeyCounts
-	return counts[OutcomeSameValue]+counts[OutcomeUnknownValue]+counts[OutcomeGap] == 0 && len(result.UntracedTokenIDs)+len(result.Gaps) == 0
+	return counts[OutcomeSameValue]+counts[OutcomeUnknownValue]+counts[OutcomeGap]+result.LateChangeCount == 0 && len(result.UntracedTokenIDs)+len(result.Gaps) == 0
 }
 
 // UndoWriter changes the keys of a cluster, and never overwrites a change that follows its creation. It passes each key to
@@ -70,7 +73,11 @@ func (a *Archive) Undo(ctx context.Context, source Source, clusterID string, wri
 		result.KeyCounts[outcome]++
 		return options.ReportKey(key, outcome, lastWriter)
 	}
-	err := a.planUndo(ctx, source, clusterID, options, &result, func(key string, folded *timeline) (err error) {
+	planner, err := a.prepareUndo(ctx, source, clusterID, options, &result)
+	if err != nil {
+		return result, fmt.Errorf("nothing was changed: %w", err)
+	}
+	err = planner.planUndo(ctx, func(key string, folded *timeline) (err error) {
 		outcome, entry := folded.selectOutcome(), client.Entry{Key: key}
 		switch outcome {
 		case OutcomeRestored, OutcomeRecreated:
@@ -91,31 +98,40 @@ func (a *Archive) Undo(ctx context.Context, source Source, clusterID string, wri
 	if err != nil {
 		return result, fmt.Errorf("nothing was changed: %w", err)
 	}
-	if writer != nil {
-		err = writer.Finish(ctx, func(key string, outcome UndoOutcome) error { return report(key, outcome, "") })
+	if writer == nil {
+		return result, nil
 	}
-	return result, err
+	if err := writer.Finish(ctx, func(key string, outcome UndoOutcome) error { return report(key, outcome, "") }); err != nil {
+		return result, err
+	}
+	if err := planner.countLateChanges(ctx, source); err != nil {
+		return result, fmt.Errorf("read the changes that were made during the undo: %w", err)
+	}
+	return result, nil
 }
 
-func (a *Archive) planUndo(ctx context.Context, source Source, clusterID string, options UndoOptions, result *UndoResult, visit func(string, *timeline) error) error {
+// prepareUndo reads the end of the feed, and selects the tokens.
+func (a *Archive) prepareUndo(ctx context.Context, source Source, clusterID string, options UndoOptions, result *UndoResult) (*undoPlanner, error) {
 	if err := a.manifest.checkCluster(clusterID); err != nil {
-		return err
+		return nil, err
 	}
 	if err := a.catchUp(ctx, source, options.Prefix); err != nil {
-		return fmt.Errorf("read the changes that the archive does not have yet: %w", err)
+		return nil, fmt.Errorf("read the changes that the archive does not have yet: %w", err)
 	}
 	if last := a.manifest.getLastPeriod(); last.EndCause == "" && options.Since.After(last.CompleteUntil.Add(wire.MaxClockSkew)) {
-		return fmt.Errorf("the time %s is in the future: the cluster's time is %s", FormatTime(options.Since), FormatTime(last.CompleteUntil))
+		return nil, fmt.Errorf("the time %s is in the future: the cluster's time is %s", FormatTime(options.Since), FormatTime(last.CompleteUntil))
 	}
 	snapshot, err := source.ListTokens(ctx)
 	if err != nil {
-		return fmt.Errorf("list the tokens: %w", err)
+		return nil, fmt.Errorf("list the tokens: %w", err)
 	}
 	planner := a.newUndoPlanner(options, result)
-	if err := planner.selectTokens(snapshot); err != nil {
-		return err
-	}
-	keys, err := shardsort.New(shardsort.Config{ShardCount: 1, MemorySize: sortMemorySize, TemporaryDirectory: a.temporaryDirectory})
+	return planner, planner.selectTokens(snapshot)
+}
+
+// planUndo passes the timeline of each key that has an undone change to visit.
+func (planner *undoPlanner) planUndo(ctx context.Context, visit func(string, *timeline) error) error {
+	keys, err := shardsort.New(shardsort.Config{ShardCount: 1, MemorySize: sortMemorySize, TemporaryDirectory: planner.archive.temporaryDirectory})
 	if err != nil {
 		return err
 	}
@@ -124,4 +140,20 @@ func (a *Archive) planUndo(ctx context.Context, source Source, clusterID string,
 		return err
 	}
 	return cmp.Or(planner.visitTimelines(ctx, keys, visit), ctx.Err())
+}
+
+// countLateChanges reads the feed from the end of the plan. After a gap, the result is incomplete anyway.
+func (planner *undoPlanner) countLateChanges(ctx context.Context, source Source) error {
+	cursor, options := planner.archive.manifest.Cursor, planner.options
+	if cursor == "" {
+		return nil
+	}
+	return readUntilCaughtUp(ctx, source, cursor, func(batch client.ChangeBatch) error {
+		for _, change := range batch.Changes {
+			if planner.isUndone(change) && strings.HasPrefix(change.Key, options.Prefix) && change.TokenID != options.OwnTokenID {
+				planner.result.LateChangeCount++
+			}
+		}
+		return nil
+	})
 }

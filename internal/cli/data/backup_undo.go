@@ -192,6 +192,9 @@ func (command *undoCommand) printResult(result archive.UndoResult) error {
 		fmt.Fprintf(output, "The archive has no selected change since %s.\n", since)
 	}
 	fmt.Fprint(output, describeKeyCounts(result))
+	if result.LateChangeCount > 0 {
+		fmt.Fprintf(output, "The selected tokens made %d more changes during the undo. Repeat the command to undo those too.\n", result.LateChangeCount)
+	}
 	for _, gap := range result.Gaps {
 		fmt.Fprintln(output, gap, "Changes of that time are not undone.")
 	}
