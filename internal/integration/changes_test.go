@@ -115,6 +115,12 @@ func TestChangesRefuseACursorThatCannotBeContinued(t *testing.T) {
 	requireRefusal(other, 1, "belongs to the cluster", cursor)
 	cluster.requireRun(1, "directory of --cursor-file", "changes", "--cursor-file", cluster.getPath("absent/cursor"))
 	cluster.requireRun(0, "", "changes", "--cursor-file", cluster.writeFile("edited", "\ufeff"+strings.ReplaceAll(cursor, "\n", "\r\n")))
+	requireNoError(t, os.Symlink("target", cluster.getPath("link")))
+	cluster.requireRun(1, "without a target", "changes", "--cursor-file", cluster.getPath("link"))
+	cluster.writeFile("target", cursor)
+	if cluster.requireRun(0, "", "changes", "--cursor-file", cluster.getPath("link")); cluster.readFile("target") == cursor {
+		t.Error("the target of the symbolic link still has the old cursor")
+	}
 
 	cluster.requireRun(1, "expected 1s to 24h", "cluster", "feed-retention", "0s")
 	cluster.requireRun(0, "1h0m0s", "cluster", "feed-retention")

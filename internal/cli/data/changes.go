@@ -49,6 +49,9 @@ After a crash, the next run repeats the last lines. If the cursor has expired, t
 	command.Flags().BoolVar(&options.SkipCurrentKeys, "skip-current-keys", false, "start a new cursor with the next change")
 	command.Flags().BoolVar(&flags.discoversEndpoints, "discover-endpoints", false, "use the public URL of every node, not only --endpoints")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if printer.cursorPath, err = resolveCursorPath(printer.cursorPath); err != nil {
+			return err
+		}
 		if options.Cursor, err = readCursorFile(printer.cursorPath); err != nil {
 			return err
 		}
@@ -70,6 +73,19 @@ After a crash, the next run repeats the last lines. If the cursor has expired, t
 		return err
 	}
 	return command
+}
+
+// resolveCursorPath follows a symbolic link, which the replacement of the file would otherwise overwrite. It refuses one
+// without a target, which may be on a volume that is not mounted.
+func resolveCursorPath(path string) (string, error) {
+	if info, err := os.Lstat(path); err == nil && info.Mode()&fs.ModeSymlink != 0 {
+		target, err := filepath.EvalSymlinks(path)
+		if err != nil {
+			return "", fmt.Errorf("--cursor-file %s is a symbolic link without a target: %w", path, err)
+		}
+		return target, nil
+	}
+	return path, nil
 }
 
 // readCursorFile returns an empty cursor only if the file does not exist. An empty file may be a damaged one, and a
