@@ -4,6 +4,8 @@ Each `bug-*.md` file describes one bug. The other files record design decisions 
 
 [Clients in a congestion](clients-in-a-congestion.md) explains why warm readers missed more reads than cold ones.
 
+[The change feed](change-feed.md) compares the ways to keep superseded values, and measures what a write pays.
+
 [Watches](watches.md) compares the ways in which a node can learn of changes, and measures their cost.
 
 The tables give the state of every reported bug. An impossible fix has its argument in the linked file.
@@ -486,3 +488,4 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Slow followers of one address end the fast followers of another | fixed | [watch-event-payer](bug-watch-event-payer.md) |
 | One slow probe keeps a client in a far zone | fixed | [one-probe-hides-near-zone](bug-one-probe-hides-near-zone.md) |
 | W3 is missed when half of the followers of 128 nodes on one machine reconnect at once | mitigated, not measured again | [watch-clients](watch-clients.md#runs) |
+| A relayout does not move the change feed | open | [feed-stays-at-known-holders](bug-feed-stays-at-known-holders.md) |

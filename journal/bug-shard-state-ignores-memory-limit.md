@@ -4,7 +4,7 @@
 
 **Symptom.** A node with many groups can exceed `memory_limit` if writes continue while flushes fail.
 
-**Cause.** Each shard accepts 16 MiB of unflushed records, whatever the memory. Page tables, the entries that a leader keeps for a lagging member, and the TLS buffers of peer streams have no share of the limit either.
+**Cause.** Each shard accepts 16 MiB of unflushed records, and keeps up to 16 MiB of changes outside segments, whatever the memory. Page tables, the entries that a leader keeps for a lagging member, and the TLS buffers of peer streams have no share of the limit either.
 The cache and the listener give way to all of these, but only down to their floors.
 
 **Option.** Not built: the leader could put a limit on unflushed records in each command, as it does for write results.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
@@ -329,4 +330,30 @@ func TestConsumerDetectsPlantedFaults(t *testing.T) {
 			t.Errorf("%s: the check returned %v", name, err)
 		}
 	}
+}
+
+// The insider knows the holders of the oldest segment, and blocks them after a relayout.
+func TestFeedFromBeforeTheCutoffSurvivesABlockOfItsKnownHolders(t *testing.T) {
+	config := newFeedConfig()
+	config.NodeCount, config.Settings.IsRelocationPaused = 40, false
+	config.Tuning.GroupSize = 7
+	f := startFixture(t, config)
+	consumer := f.startConsumer()
+	f.supersedeValues()
+	request := &wire.ChangesRequest{Group: f.getDescriptor().Group, Position: consumer.GetCursor(dataShard).Position, MaxSize: 1}
+	known := f.sendRequest(f.getLeader(), request).(*wire.ChangesReply).Segments[0].Object.Holders.GetNodes()
+	version := f.requestRelayout(wire.NewTimestamp(f.GetWallTime()))
+	f.SetLayoutFrozen(false)
+	f.pollUntil("the relayout", func() bool { return f.getStatus().RelayoutVersion >= version })
+	f.freezeLayout()
+	others := excludeNodes(f.ListNodes(), known...)
+	f.Block(known, others)
+	f.Block(others, known)
+	f.RunFor(5 * time.Second)
+	_, err := consumer.Read(others[0])
+	f.require(err == nil || errors.Is(err, api.ErrUnavailable), "the read returned %v", err)
+	knownbug.ExpectFailure(t, "bug-feed-stays-at-known-holders", err)
+	f.Heal()
+	f.RunFor(5 * time.Second)
+	f.requireMirror(consumer)
 }
