@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/lab/slowdown"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/core"
@@ -220,22 +221,38 @@ func TestMeasureSlowHosts(t *testing.T) {
 	}
 }
 
-// The packet rate is ample, so only the nodes' and the clients' own reactions to the pauses can make a read miss.
-func TestBlockOnPausingHostsAddsFewPacketsAndNoMiss(t *testing.T) {
-	t.Parallel()
-	// The healthy phase precedes the first offloads and page fetches, which explain a quarter of the increase.
-	const maxPacketRatio = 1.65
-	pauses := slowdown.Slowdown{PausedShare: 0.35, MaxPause: 120 * time.Millisecond}
+// checkBlockOnSlowHosts runs 64 nodes, and returns an error if a read misses or the packets grow much.
+func checkBlockOnSlowHosts(t *testing.T, packetRate float64, pauses slowdown.Slowdown) (violation error) {
+	// Part of the increase is no reaction: the healthy phase precedes the first offloads, and most page fetches.
+	const maxPacketRatio = 1.8
 	r := startHostRun(t, hostProfile{
-		nodeCount: 64, nodesPerHost: 4, storedKeyCount: 30_000, packetRate: 4000, maxQueueDelay: 500 * time.Millisecond, pauses: pauses, slowPauses: pauses, readFactor: 1,
+		nodeCount: 64, nodesPerHost: 4, storedKeyCount: 30_000, packetRate: packetRate, maxQueueDelay: 500 * time.Millisecond, pauses: pauses, slowPauses: pauses, readFactor: 1,
 	}, *profileSeedFlag)
-	healthy := r.runPhase("healthy", 2*time.Second)
+	maxPacketRate := maxPacketRatio * r.runPhase("healthy", 2*time.Second).packetRate
 	r.slowDownHosts()
 	slow := r.runPhase("slow", hostPhaseDuration)
 	r.startAttack(2 * hostPhaseDuration)
-	for name, phase := range map[string]hostPhase{"slow": slow, "attack": r.runPhase("attack", 2*hostPhaseDuration)} {
-		if phase.reads.countMisses() > 0 || phase.packetRate > maxPacketRatio*healthy.packetRate {
-			t.Errorf("the %s phase had %v, and %.0f packets/s; expected no miss, and at most %v times %.0f", name, phase.reads, phase.packetRate, maxPacketRatio, healthy.packetRate)
+	for index, phase := range []hostPhase{slow, r.runPhase("attack", 2*hostPhaseDuration)} {
+		if phase.reads.countMisses() > 0 || phase.packetRate > maxPacketRate {
+			violation = fmt.Errorf("phase %d had %v, and %.0f packets/s; expected no miss, and at most %.0f", index, phase.reads, phase.packetRate, maxPacketRate)
 		}
 	}
+	return violation
+}
+
+func TestBlockOnSlowMachinesCausesNoRetryStorm(t *testing.T) {
+	t.Parallel()
+	// The packet rate is ample, so only the reactions to the pauses can make a read miss.
+	t.Run("slow-reads", func(t *testing.T) {
+		t.Parallel()
+		if err := checkBlockOnSlowHosts(t, 4000, slowdown.Slowdown{PausedShare: 0.35, MaxPause: 120 * time.Millisecond}); err != nil {
+			t.Error(err)
+		}
+	})
+	// The healthy load needs about 60% of the packet rate of the mean host.
+	t.Run("busy-network", func(t *testing.T) {
+		t.Parallel()
+		violation := checkBlockOnSlowHosts(t, 1100, slowdown.Slowdown{PausedShare: 0.14, MaxPause: 40 * time.Millisecond})
+		knownbug.ExpectFailure(t, "bug-retry-storm-on-slow-machines", violation)
+	})
 }

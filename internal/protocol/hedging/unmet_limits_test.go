@@ -55,23 +55,6 @@ func TestAttackOnABusyNetworkCausesNoHedgeStorm(t *testing.T) {
 	}
 }
 
-// The first attempts of "slow-reads" need only 30% of the packet rate, but take longer than the target of the nodes' read limit.
-func TestBlockOnSlowMachinesCausesNoRetryStorm(t *testing.T) {
-	busyNetwork, slowReads := newNetworkModel(model{utilization: 0.62}), newNetworkModel(model{utilization: 0.3, addedLatency: 250 * millisecond})
-	slowReads.medianLatency = 85 * millisecond
-	for name, attack := range map[string]model{"busy-network": busyNetwork, "slow-reads": slowReads} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			attack.poolCount, attack.pausedShare, attack.unresponsiveShare, attack.settlingDuration = 38, 0.14, 0.1, 15*time.Second
-			var violation error
-			if result := attack.measureReads(0); result.missCount > 0 {
-				violation = fmt.Errorf("%d of %d reads missed", result.missCount, result.readCount)
-			}
-			knownbug.ExpectFailure(t, "bug-retry-storm-on-slow-machines", violation)
-		})
-	}
-}
-
 func TestBrowsersBehindOneFullLinkRecover(t *testing.T) {
 	t.Parallel()
 	var violation error
