@@ -33,9 +33,6 @@ type model struct {
 	utilization float64
 	// poolCount, unless zero, is the number of connection pools that the warm clients share.
 	poolCount int
-	// pausedShare, unless zero, is the part of its time that each machine of the network model loses to its host. Such a machine
-	// queues packets for up to maxPausedPacketDelay, and a pool keeps maxIdleCount connections to each node.
-	pausedShare float64
 	// clientUtilization, unless zero, puts all clients on one machine. It is the share of that machine which readRate needs without repeats.
 	clientUtilization float64
 	// resendsPackets gives that machine's link the deep queue of a tunnel, and the clients TCP's retransmissions.
@@ -155,9 +152,6 @@ func (m model) measureReads(seed uint64) measurement {
 	run.assignZones()
 	if m.floodRate > 0 {
 		run.scheduleEvent(faultStart, run.sendFlood)
-	}
-	if m.pausedShare > 0 {
-		run.pauseMachines()
 	}
 	clients := make([]*modelClient, m.clientCount)
 	for index := range clients {
@@ -292,9 +286,7 @@ func (r *modelRun) sendRequest(client *modelClient, name string, read *modelRead
 	}
 	serve(r.nodes[name], read, kind, isConnected, func(result outcome) {
 		if r.now-sentAt < MinAttemptDuration {
-			if r.pausedShare == 0 || client.idleCounts[name] < maxIdleCount {
-				client.idleCounts[name]++
-			}
+			client.idleCounts[name]++
 			respond(result)
 		}
 	})

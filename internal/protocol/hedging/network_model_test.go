@@ -22,12 +22,6 @@ const (
 	floodInterval = 10 * millisecond
 )
 
-// These constants approximate a run of 4,096 real nodes on slow machines.
-const (
-	meanPause, maxPausedPacketDelay = 20 * millisecond, 500 * millisecond
-	maxIdleCount                    = 2
-)
-
 // These constants describe a read limit with a target of 208 ms. The coordinator's target exceeds what this model's queues can
 // hold (journal/clients-in-a-congestion.md).
 const (
@@ -53,23 +47,10 @@ type networkNode struct {
 
 // sendPackets calls done after the packets have passed the machine's queue passCount times, or never.
 func (r *modelRun) sendPackets(machineIndex int, packetCount float64, passCount int, done func()) {
-	maxDelay := maxPacketDelay
-	if r.pausedShare > 0 {
-		maxDelay = maxPausedPacketDelay
-	}
-	if delay := max(r.machineBusyUntil[machineIndex]-r.now, 0); delay <= maxDelay {
+	if delay := max(r.machineBusyUntil[machineIndex]-r.now, 0); delay <= maxPacketDelay {
 		packetRate := r.readRate * readPacketCount / r.utilization / float64(len(r.machineBusyUntil))
 		r.machineBusyUntil[machineIndex] = r.now + delay + time.Duration(packetCount/packetRate*float64(time.Second))
 		r.scheduleEvent(r.now+time.Duration(passCount)*delay, done)
-	}
-}
-
-// pauseMachines pauses one random machine after another, until no other event is left.
-func (r *modelRun) pauseMachines() {
-	index := r.random.IntN(len(r.machineBusyUntil))
-	r.machineBusyUntil[index] = max(r.machineBusyUntil[index], r.now) + time.Duration(r.random.ExpFloat64()*float64(meanPause))
-	if len(r.events) > 0 || r.now < faultStart {
-		r.scheduleEvent(r.now+time.Duration(float64(meanPause)/r.pausedShare/float64(len(r.machineBusyUntil))), r.pauseMachines)
 	}
 }
 
