@@ -230,6 +230,17 @@ func TestJitterHidesOnlyTheSitesThatAreWithinIt(t *testing.T) {
 	n.requireSiteDistances(t)
 }
 
+// Without the budget, every round is full: 32 probes a second.
+func TestJitterCausesFewDistanceProbesInALargeRoster(t *testing.T) {
+	const secondCount, requestRate, maxProbeRate = 60, 50, 16
+	n := newSiteNetwork(t, 4096, 1, 1)
+	n.Network.Conditions.Latency.Max = 15 * time.Millisecond
+	n.runWithRequests(secondCount * time.Second)
+	if probeRate := n.pingCount/secondCount - requestRate; probeRate > maxProbeRate {
+		t.Errorf("the node sent %d probes a second, expected at most %d", probeRate, maxProbeRate)
+	}
+}
+
 // startJitteryNetwork returns 4,096 nodes of one site, some of which seem to have a distance.
 func startJitteryNetwork(t testing.TB) *siteNetwork {
 	n := newSiteNetwork(t, 4096, 1, 1)
