@@ -2,6 +2,8 @@
 
 Each `bug-*.md` file describes one bug. The other files record design decisions and measurements. [Replaced tests](replaced-tests.md) has the independent check of each changed test.
 
+[The retry storm](retry-storm.md) shows what made slow nodes send more packets, and what each remedy gains.
+
 [Clients in a congestion](clients-in-a-congestion.md) explains why warm readers missed more reads than cold ones.
 
 [The change feed](change-feed.md) compares the ways to keep superseded values, and measures what a write pays.

@@ -7,14 +7,11 @@ Partly open in a confirmed congestion. **Found by** a repetition of `liveness/bl
 **Cause.** A build that logged each refusal by [the breaker](bug-breaker-opened-by-blocked-key.md) and by the admission window showed neither. That left the listener's read limit, which the simulator confirmed.
 It took overdue reads for an overload once round trips showed 1 ms of queueing, and reads of a blocked key are overdue.
 
-**Fix.** That provisional limit now also needs a shard check, which uses no copy, to take half of the target latency. The check starts before the reads are overdue.
-Releasing the slots of older reads after a fast check was rejected: in a real overload, the limit itself makes checks fast.
-Instead, concurrent reads of one key count once, so in a confirmed congestion, with 20 ms of queueing, one blocked key no longer affects other shards.
+**Fix.** That provisional limit first got a shard check, and [is now removed](retry-storm.md#the-read-limit).
+Concurrent reads of one key count once, so in a confirmed congestion, with 20 ms of queueing, one blocked key no longer affects other shards.
 In [an overload of the cluster](bug-overload-collapse.md) they all count.
 
 **Open.** In such a congestion, those reads still fill their shard's admission window, and three or more distinct blocked keys can still fill the read limit.
 A read of a blocked key looks like a slow one until it is overdue, and by then 20 reads a second have filled the window. The window is also what bounds the reads of one hot key, so it cannot count them once too.
-
-**Cost.** Up to 10 checks a second on a node whose reads are slow. The overload measurements on real nodes were not repeated.
 
 **Tests.** `TestReadsOfABlockedKeyLeaveReadSlotsOnBusyNodes` and `TestReadsOfABlockedKeyLeaveReadSlotsOnCongestedNodes`. `TestReadsOfABlockedKeyLeaveTheirShardsWindowOnCongestedNodes` is expected to fail.

@@ -1,6 +1,6 @@
 # A block on slow machines starts a storm of refusals and retries
 
-**Open. One cause in the clients is fixed. Found by** a run of 4,096 real nodes at `9634a063`, on machines that were 70% busy and lost 14% of their time to their hosts.
+**Open on a network that is half full. Found by** a run of 4,096 real nodes at `9634a063`, on machines that were 70% busy and lost 14% of their time to their hosts.
 
 Reads had a median of 85 ms and a p99 of 450 ms. After a tenth of the nodes were blocked, the median rose to 450 ms, and for 40 s up to 10% of the warm reads missed 2 s,
 against at most 3% of the cold ones. A generator's new connections rose from 330 to 1,850 a second. Later, the kill of 21 nodes started a storm that lasted for minutes.
@@ -25,7 +25,7 @@ A read whose hedges an earlier decline has suspended knows no such node. With an
 
 Every difference is smaller than the spread of the seeds.
 
-## Open: what sustains the storm
+## The first model
 
 The model got machines that pause, deeper packet queues, and pools of 2 idle connections for each node, as the harness has at that size. It shows two storms.
 In both, the nodes' read limit refuses about 0.8 attempts for each read. The retries empty the clients' budgets, and reports of an overloaded cluster make the clients withhold reads.
@@ -51,6 +51,15 @@ Unlike the test, they also modeled the higher target latency of a confirmed over
 The paced retries made 363 reads of `refusing-45` miss, because a flood's refusals look like a congestion. The target of 608 ms raised the misses of `flood` and `phones` to 63 and 49%.
 Neither was kept. A fix needs nodes that send no more packets while all peers are slow, and a read limit that applies only while it lowers the latency.
 
-**Not confirmed.** The report of a run does not count the listener's refusals, so the real run does not show which storm it had. The model's cold reads also miss more often than the real ones did.
+## Fixed in the nodes and the clients
 
-**Tests.** `TestBlockOnSlowMachinesCausesNoRetryStorm` is an expected failure. The fix has `TestBlockedReadWithoutRetryBudgetIsAnsweredByTheNodeThatDeclinedItsHedge`, and a trace that both clients run.
+The simulator reproduced the storm with the real code. [retry-storm.md](retry-storm.md) has the causes in the nodes, and [clients-in-a-congestion.md](clients-in-a-congestion.md) those in the clients.
+The next run of 4,096 real nodes [had no storm](full-scale.md#119ea528-no-storm-and-invalid).
+
+## Open
+
+A cluster whose normal load needs about half of the packet rate of its hosts still collapses, in the simulator and in `insider-slow-links.yaml`. Once many reads pass 800 ms, the clients' retries and
+their new connections alone fill the queues. A refusal saves little there: with its connection it costs 10 packets, and an answer about 17.
+
+**Tests.** `TestBlockOnSlowMachinesCausesNoRetryStorm` passes with `slow-reads`, and `busy-network` is an expected failure. The fix of the declined hedge has
+`TestBlockedReadWithoutRetryBudgetIsAnsweredByTheNodeThatDeclinedItsHedge`, and a trace that both clients run.

@@ -91,6 +91,8 @@ A failed read whose first member is silent, and whose hedges wait for barriers, 
 
 ### Hedges
 
+The wider rounds, and the use of the lower quartile, were removed again, because they [fed a retry storm](retry-storm.md).
+
 On slow machines the mean round trip follows the slowest third of the peers. Each round lasted 8 times that queue delay, up to 400 ms, so a read had three or four attempts.
 The lower quartile over peers still lengthens the rounds when all of them queue.
 

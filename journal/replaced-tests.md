@@ -358,6 +358,8 @@ Each of 100 scripts, or its adapted copy, ran once at 9634a06 on a busy machine.
 | `TestTwoSilentRelaysTakeAThirdOfTheReadTimeout` | It expects 3 attempts instead of 4, in the same time. | The same |
 | `TestUnconfirmedReadLimitIsBriefAndRare`, `TestReadLimitsAllowMoreLatencyOnlyInAnOverloadedCluster` | Removed | The provisional limit and the second target latency are gone. |
 | `TestReadLimitOutlastsTheCongestion` | It no longer expects old reads to be ignored. | That age would be above the read timeout. |
+| `TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads`, `TestReadLimitGrowsWithTheAnswerRateAndTheDistance` | Their latencies and counts follow the new target. | The ratios to the target are the same. |
+| `TestBlockOnSlowMachinesCausesNoRetryStorm` | It runs the real nodes in the simulator, instead of the hedging model. `slow-reads` must pass. | The model has the former read limit, and no repeats between nodes. |
 | `TestSlowAnswersAndRefusalsOnAllNodesSignalAClusterOverload` | Batches take up to 350 ms instead of 100. | The target latency rose by that factor. The old cluster answers its reads, and is no longer refused. |
 
 ## Changed for the packet budget, unreviewed
