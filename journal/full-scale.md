@@ -172,3 +172,10 @@ The hosts took 6.2% of the median machine, and up to 60% of single ones. Nine ge
 | A3; A4; A6; A7; memory | 13.7; 87.8%; 245 KB/s; never; 246 MiB | 2.65; 99.97%; 239 KB/s; 0.4 s; 219 MiB |
 
 The runs differ in their keys, length and hosts too, so the table does not give the gain of the changes alone.
+
+That run had no flood, and a quarter of the data. Two questions remain before the last full-length run, and the size has surprised before:
+
+3. Does the flood stay at its nodes at 4,096, where it has only been seen during the storm?
+4. With 200 million keys and the change feed, do the start, the memory and A6 keep their limits?
+
+A minute of each attack answers them. The generators get eight cores, to see whether a larger share of their hosts keeps them on schedule.
