@@ -53,6 +53,9 @@ func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Comm
 	if command.Nonce == 0 {
 		command.Nonce = c.DrawNonce()
 	}
+	if command.Token != 0 {
+		command.ProposedAt = c.endpoint.GetTimestamp()
+	}
 	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Breaker: &c.breakers[shard].proposals, Deadline: deadline}
 	race.OnTimeout = func() { done(wire.Result{}, api.ErrUnavailable) }
 	pacer, budget := repeatPacer{}, c.getProposalBudget(shard)

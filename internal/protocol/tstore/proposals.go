@@ -87,7 +87,9 @@ func (q *proposalQueue) queueProposal(command *wire.Command, caller *rpc.Caller)
 		return
 	}
 	if command.Token != 0 {
-		command.ResultLimit, command.ProposedAt = uint32(q.computeResultLimit()), q.endpoint.GetTimestamp()
+		if command.ResultLimit = uint32(q.computeResultLimit()); q.endpoint.HasClusterTime() {
+			command.ProposedAt = q.endpoint.GetTimestamp()
+		}
 	}
 	q.entries = append(q.entries, &pb.Entry{Data: wire.EncodeCommand(command)})
 	q.mergedCount += len(command.Merged)

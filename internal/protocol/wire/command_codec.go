@@ -31,7 +31,8 @@ type Command struct {
 	CopySequences []CopySequence
 	// Merged is empty unless Body is a Write.
 	Merged []MergedWrite
-	// ProposedAt is the cluster time at which the leader accepted a command with a Token. The leader sets it.
+	// ProposedAt is the cluster time at which the leader accepted a command with a Token. A leader that has not measured
+	// that time keeps the proposer's, because its own clock may be wrong.
 	ProposedAt Timestamp
 }
 
