@@ -99,11 +99,7 @@ func (c *itemCoder) codeSegment(segment, previous *wire.Segment) {
 func (c *itemCoder) codeChange(change, previous *wire.Change) {
 	codeInteger(c, &change.Sequence, previous.Sequence)
 	c.codeRecord(&change.Record, &previous.Record)
-	var flags uint64
-	if change.IsOverwritten {
-		flags = 1
-	}
-	change.IsOverwritten = c.codeVarint(flags) != 0
+	c.codeFlag(&change.IsOverwritten)
 	codeInteger(c, &change.Token, previous.Token)
 	codeInteger(c, &change.Time, previous.Time)
 }
@@ -121,6 +117,14 @@ func codeHash[Hash ~uint64](c *itemCoder, hash *Hash) {
 	if c.codeArray(encoded[:]); c.isDecoding {
 		*hash = Hash(binary.BigEndian.Uint64(encoded[:]))
 	}
+}
+
+func (c *itemCoder) codeFlag(isSet *bool) {
+	var value uint64
+	if *isSet {
+		value = 1
+	}
+	*isSet = c.codeVarint(value) != 0
 }
 
 // codeVarint returns value, or the decoded value.

@@ -108,7 +108,10 @@ func (s *State) encodeRun(e *pieceEncoder, cursor *PieceCursor) (hasRoom bool) {
 	case kindSegment:
 		cursor.sequence, hasRoom = s.changes.segments.encodeItems(cursor.sequence, newRunEncoder(e, e.codeSegment))
 	case kindChange:
-		cursor.sequence, hasRoom = s.changes.tail.encodeItems(cursor.sequence, newRunEncoder(e, e.codeChange))
+		encodeItem := newRunEncoder(e, e.codeTailItem)
+		cursor.sequence, hasRoom = s.changes.tail.encodeItems(cursor.sequence, func(change wire.Change) bool {
+			return encodeItem(newTailItem(change, &s.recent))
+		})
 	case kindChangedKey:
 		cursor.sequence, hasRoom = s.changes.window.encodeItems(cursor.sequence, newRunEncoder(e, e.codeChangedKey))
 	default:
@@ -122,13 +125,17 @@ func (s *State) encodeRun(e *pieceEncoder, cursor *PieceCursor) (hasRoom bool) {
 }
 
 // Builder assembles a state from its header and its pieces, in any order.
-type Builder struct{ state *State }
+type Builder struct {
+	state *State
+	// unresolvedItems have arrived before the piece with their records.
+	unresolvedItems []tailItem
+}
 
 // NewBuilder retains header and does not modify it.
 func NewBuilder(header *wire.State) (_ *Builder, err error) {
 	state := newState(header)
 	state.legacyImports, err = legacy.DecodeImports(header.LegacyImports, header.LegacyTombstones)
-	return &Builder{state}, err
+	return &Builder{state: state}, err
 }
 
 // AddPiece must be called once for each piece. After an error the builder is unusable.
@@ -159,7 +166,7 @@ func (b *Builder) AddPiece(piece wire.StatePiece) error {
 		case kindSegment:
 			decodeRun(c, count, c.codeSegment, s.changes.storeSegment)
 		case kindChange:
-			decodeRun(c, count, c.codeChange, s.changes.storeChange)
+			decodeRun(c, count, c.codeTailItem, b.storeTailItem)
 		case kindChangedKey:
 			decodeRun(c, count, c.codeChangedKey, s.changes.storeChangedKey)
 		default:
@@ -170,6 +177,14 @@ func (b *Builder) AddPiece(piece wire.StatePiece) error {
 		return errMalformedPiece
 	}
 	return nil
+}
+
+func (b *Builder) storeTailItem(item tailItem) {
+	if change, isResolved := item.resolveChange(&b.state.recent); isResolved {
+		b.state.changes.storeChange(change)
+	} else {
+		b.unresolvedItems = append(b.unresolvedItems, item)
+	}
 }
 
 func decodeRun[Item any](c *itemCoder, count int, codeItem func(item, previous *Item), storeItem func(Item)) {
@@ -183,7 +198,14 @@ func decodeRun[Item any](c *itemCoder, count int, codeItem func(item, previous *
 
 // GetState returns the state, unless it is invalid or differs from an expected checkpoint that is not zero.
 func (b *Builder) GetState(expected wire.Checkpoint) (*State, error) {
+	items := b.unresolvedItems
+	b.unresolvedItems = nil
+	for _, item := range items {
+		b.storeTailItem(item)
+	}
 	switch _, hasFirstPage := b.state.pages.Get(""); {
+	case len(b.unresolvedItems) > 0:
+		return nil, errors.New("a change of the snapshot refers to a recent record that the snapshot lacks")
 	case !hasFirstPage:
 		return nil, errors.New("the page table of the snapshot does not start at the empty key")
 	case b.state.Successor != nil && !isSuccessor(b.state.Successor, b.state.Shard, b.state.Epoch):

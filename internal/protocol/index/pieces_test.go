@@ -28,6 +28,10 @@ func drawState(itemCount int) *State {
 		Results: drawItems[wire.WriteRecord](random, itemCount), CopySequences: drawItems[uint64](random, itemCount),
 	}
 	snapshot.Pages[0].Start = ""
+	snapshot.Changes = drawItems[wire.Change](random, itemCount)
+	for index := 0; index < itemCount; index += 2 {
+		snapshot.Changes[index].Record = snapshot.Recent[index]
+	}
 	return newState(snapshot)
 }
 
@@ -75,6 +79,61 @@ func TestMissingOrTruncatedPieceIsDetected(t *testing.T) {
 			if _, err := assemblePieces(state, damaged); err == nil {
 				t.Errorf("piece %d was accepted with %d of %d bytes", index, size, len(piece.Items))
 			}
+		}
+	}
+}
+
+func newStateWithChange(current, changed wire.Record) *State {
+	return newState(&wire.State{Pages: []wire.Page{{}}, Recent: []wire.Record{current}, Changes: []wire.Change{{Sequence: 1, Record: changed}}})
+}
+
+func TestFreshValueOfRecentAndTailIsSentAndLoadedOnce(t *testing.T) {
+	record := wire.Record{Key: "key", Version: 7, Inline: bytes.Repeat([]byte("value"), 200)}
+	state := newStateWithChange(record, record)
+	pieces := encodePieces(state)
+	if copyCount := bytes.Count(pieces[0].Items, record.Inline); len(pieces) != 1 || copyCount != 1 {
+		t.Errorf("the first of %d pieces has %d copies of the value, expected one piece with one copy", len(pieces), copyCount)
+	}
+	loaded, err := assemblePieces(state, pieces)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if change, _ := loaded.changes.tail.getOldest(); &change.Record.Inline[0] != &loaded.FindRecent(record.Key).Inline[0] {
+		t.Error("the loaded tail does not share the value with recent")
+	}
+}
+
+func TestChangeThatDiffersFromRecentKeepsItsRecord(t *testing.T) {
+	current := wire.Record{Key: "key", Version: 7, Value: &wire.Reference{Holders: wire.NewHolders([]wire.NodeID{1, 2})}}
+	for name, editRecord := range map[string]func(*wire.Record){
+		"version":      func(record *wire.Record) { record.Version-- },
+		"tombstone":    func(record *wire.Record) { record.IsTombstone = true },
+		"inline value": func(record *wire.Record) { record.Inline = []byte("value") },
+		"no reference": func(record *wire.Record) { record.Value = nil },
+		"holders": func(record *wire.Record) {
+			record.Value = &wire.Reference{Holders: wire.NewHolders([]wire.NodeID{1, 3})}
+		},
+	} {
+		changed := current
+		editRecord(&changed)
+		state := newStateWithChange(current, changed)
+		if _, err := assemblePieces(state, encodePieces(state)); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// A snapshot on a disk has no checkpoint to compare with.
+func TestChangeWithoutItsRecentRecordIsRejected(t *testing.T) {
+	record := wire.Record{Key: "key", Version: 7, Inline: []byte("value")}
+	piece := newStateWithChange(record, record).EncodePiece(&PieceCursor{kind: kindChange})
+	for _, recent := range [][]wire.Record{nil, {{Key: record.Key, Version: record.Version + 1}}} {
+		builder, _ := NewBuilder(&wire.State{Pages: []wire.Page{{}}, Recent: recent})
+		if err := builder.AddPiece(piece); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := builder.GetState(wire.Checkpoint{}); err == nil {
+			t.Errorf("the state with the recent records %v was accepted", recent)
 		}
 	}
 }
