@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
@@ -38,6 +40,66 @@ func (c articleContent) GetKey(position int) string {
 		key = append(key, byte('a'+random.Uint64()%26))
 	}
 	return string(key)
+}
+
+// maintenanceCounter adds up the maintenance payload of a shard, with the references of a larger cluster.
+type maintenanceCounter struct {
+	// reference has the holders of the larger cluster, whose IDs need more bits.
+	reference wire.Reference
+	leader    wire.NodeID
+
+	rotationByteCount, pageByteCount, otherByteCount int
+	// leaderByteCount is the part of otherByteCount that the leader receives, apart from copies.
+	leaderByteCount int
+}
+
+func newUniformHolders(nodeCount, copyCount int) wire.Holders {
+	return wire.NewHolders(slices.Repeat([]wire.NodeID{wire.NodeID(nodeCount - 1)}, copyCount))
+}
+
+func newMaintenanceCounter(nodeCount, copyCount int) *maintenanceCounter {
+	return &maintenanceCounter{reference: wire.Reference{Size: 1000, Holders: newUniformHolders(nodeCount, copyCount), Epoch: 1 << 10, PlacedAt: 1 << 40}}
+}
+
+// getHolderSizeIncrease returns the bytes that the larger cluster adds to a reference of simulatedNodeCount nodes.
+func (c *maintenanceCounter) getHolderSizeIncrease(simulatedNodeCount int) int {
+	simulated := newUniformHolders(simulatedNodeCount, len(c.reference.Holders.GetNodes()))
+	return int(c.reference.Holders.GetLayout().GetPackedSize()) - int(simulated.GetLayout().GetPackedSize())
+}
+
+func (c *maintenanceCounter) countPayload(receiver wire.NodeID, payload []byte) {
+	envelope, _ := wire.DecodeMessage(payload)
+	switch body := envelope.Body.(type) {
+	case *wire.StateReply, *wire.FollowReply:
+		c.rotationByteCount += len(payload)
+	case *wire.Bundle:
+		for _, bundled := range body.Payloads {
+			c.countPayload(receiver, bundled)
+		}
+	case *wire.PutRequest:
+		c.countObject(payload, body.Data)
+	case *wire.GetReply:
+		c.countObject(payload, body.Data)
+	default:
+		if envelope.Class == wire.ClassMaintenance {
+			if c.otherByteCount += len(payload); receiver == c.leader {
+				c.leaderByteCount += len(payload)
+			}
+		}
+	}
+}
+
+// countObject counts a page as if each of its records had c.reference.
+func (c *maintenanceCounter) countObject(payload, object []byte) {
+	records, err := page.Data(object).DecodeRecords()
+	if err != nil || len(records) == 0 {
+		c.otherByteCount += len(payload)
+		return
+	}
+	for index := range records {
+		records[index].Inline, records[index].Value = nil, &c.reference
+	}
+	c.pageByteCount += len(payload) - len(object) + len(page.Encode(records))
 }
 
 // One shard of the cluster runs on 128 nodes, at its full size and rate. It checks the traffic that "shiftkv plan" predicts.
@@ -90,29 +152,21 @@ func TestMaintenanceBytes(t *testing.T) {
 	startWrite()
 	f.RunFor(time.Duration(warmUpWriteCount / resources.ShardWriteRate * float64(time.Second)))
 
+	counter := newMaintenanceCounter(*maintenanceNodeCount, predicted.Sizes.CopyCount)
 	// A member of two successive groups needs no copy. That is rare in the whole cluster, and common among 128 nodes.
 	rotate := func() (newMemberCount int) {
 		previous := f.GetNode(0).GetNodeStatus().Directory[dataShard]
 		for f.getEpoch() == previous.Epoch && f.GetFailure() == nil {
 			f.RunFor(time.Second)
+			counter.leader = f.getLeader()
 		}
 		f.RunFor(10 * time.Second)
 		return len(excludeNodes(f.GetNode(0).GetNodeStatus().Directory[dataShard].Members, previous.Members...))
 	}
 	rotate()
-	rotationByteCount, flushByteCount, startedAt := 0, 0, f.Now()
+	startedAt := f.Now()
 	f.Network.Filter = func(sent simenv.Message) simenv.Verdict {
-		envelope, _ := wire.DecodeMessage(sent.Payload)
-		switch envelope.Body.(type) {
-		case *wire.StateReply, *wire.FollowReply:
-			rotationByteCount += len(sent.Payload)
-		case *wire.Bundle:
-			flushByteCount += len(sent.Payload)
-		default:
-			if envelope.Class == wire.ClassMaintenance {
-				flushByteCount += len(sent.Payload)
-			}
-		}
+		counter.countPayload(sent.To, sent.Payload)
 		return simenv.Deliver
 	}
 	copyCount := 0
@@ -121,12 +175,15 @@ func TestMaintenanceBytes(t *testing.T) {
 	}
 	// A node of the whole cluster receives this share of one shard's traffic.
 	share := float64(shardCount) / float64(*maintenanceNodeCount)
-	rotationRate := share * float64(rotationByteCount/copyCount*predicted.Sizes.GroupSize) / time.Minute.Seconds()
-	flushRate := share * float64(flushByteCount) / (f.Now() - startedAt).Seconds()
-	rate, status := rotationRate+flushRate+resources.RelocationBytesPerSecond, f.getStatus()
-	t.Logf("KB/s a node, simulated and planned: rotation %.0f and %.0f, flush %.0f and %.0f, with the planned relocation %.0f and %.0f; %d pages, %d recent records, %d results",
-		rotationRate/1000, resources.RotationBytesPerSecond/1000, flushRate/1000, resources.FlushBytesPerSecond/1000, rate/1000, resources.MaintenanceBytesPerSecond/1000,
-		status.PageCount, status.RecentCount, status.ResultCount)
+	status, seconds := f.getStatus(), (f.Now() - startedAt).Seconds()
+	stateSize := float64(counter.rotationByteCount/copyCount + (status.PageCount+status.RecentCount)*counter.getHolderSizeIncrease(f.Config.NodeCount))
+	rotationRate := share * stateSize * float64(predicted.Sizes.GroupSize) / time.Minute.Seconds()
+	flushRate := share * float64(counter.pageByteCount+counter.otherByteCount) / seconds
+	rate := rotationRate + flushRate + resources.RelocationBytesPerSecond
+	t.Logf("KB/s at the mean node, simulated and planned: rotation %.0f and %.0f, flush %.0f and %.0f, with the planned relocation %.0f and %.0f",
+		rotationRate/1000, resources.RotationBytesPerSecond/1000, flushRate/1000, resources.FlushBytesPerSecond/1000, rate/1000, resources.MaintenanceBytesPerSecond/1000)
+	t.Logf("pages are %.0f KB/s of the flush; a leader receives %.0f KB/s of replies and proposals; a state has %.2f MB, with %d pages, %d recent records and %d results",
+		share*float64(counter.pageByteCount)/seconds/1000, float64(counter.leaderByteCount)/seconds/1000, stateSize/1e6, status.PageCount, status.RecentCount, status.ResultCount)
 	if ratio := rate / resources.MaintenanceBytesPerSecond; ratio > 1.1 || !*maintenanceIsZipf && ratio < 0.85 {
 		t.Errorf("the traffic is %.2f times the planned one, expected at most 1.1, and for uniform writes at least 0.85", ratio)
 	}

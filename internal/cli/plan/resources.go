@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -57,7 +58,8 @@ type encodedSizes struct{ record, recordInPage, pageRow, writeResult, valueObjec
 func measureEncodings(input Input, copyCount int) (sizes, pieceSizes encodedSizes) {
 	const typicalVersion, typicalEpoch, typicalTime = 1 << 24, 1 << 16, 1 << 41
 	getSize := func(value wire.Value) float64 { return float64(len(wire.AppendValue(nil, value))) }
-	reference := wire.Reference{Size: index.DefaultPageSize, Holders: wire.NewHolders(make([]wire.NodeID, copyCount)), Epoch: typicalEpoch, PlacedAt: typicalTime}
+	holders := wire.NewHolders(slices.Repeat([]wire.NodeID{wire.NodeID(input.NodeCount - 1)}, copyCount))
+	reference := wire.Reference{Size: index.DefaultPageSize, Holders: holders, Epoch: typicalEpoch, PlacedAt: typicalTime}
 	record := wire.Record{Key: strings.Repeat("k", input.KeySize), Version: typicalVersion}
 	// A page starts with a prefix of a key, whose length depends on the keys. The whole key is the upper bound.
 	sizes = encodedSizes{
@@ -91,8 +93,7 @@ func calculateResources(input Input, sizes Sizes) Resources {
 	loggedValueSize, writtenCopySize, settledCopySize := 0.0, copyCount*encoded.valueObject, 0.0
 	if sizes.GroupSize >= index.DefaultLargeGroupSize && encoded.valueObject > 0 && input.ValueSize <= index.DefaultFreshValueSize {
 		loggedValueSize, writtenCopySize, settledCopySize = float64(input.ValueSize), 0, writtenCopySize
-		// A snapshot has the fresh values in recent, and again in the tail of the change feed.
-		result.StateTransferBytes += 2 * index.DefaultFreshBudget
+		result.StateTransferBytes += index.DefaultFreshBudget
 		result.ShardStateBytes += index.DefaultFreshBudget
 	} else if nodeCount > copyCount && input.ValueSize > index.DefaultFreshValueSize && input.ValueSize <= api.MaxAttachedValueSize {
 		// A flush reads such a value, and copies it to the roots of its key.

@@ -14,6 +14,8 @@ type itemCoder struct {
 	data        []byte
 	isDecoding  bool
 	isMalformed bool
+	// hasUnpackedHolders is set while a run from before format 7 is decoded.
+	hasUnpackedHolders bool
 }
 
 func (c *itemCoder) codePage(page, previous *wire.Page) {
@@ -32,9 +34,22 @@ func (c *itemCoder) codeReference(reference, previous *wire.Reference) {
 	c.codeArray(reference.Digest[:])
 	codeInteger(c, &reference.Size, previous.Size)
 	c.codeArray(reference.Seed[:])
-	codeText(c, &reference.Holders, "")
+	c.codeHolders(&reference.Holders, previous.Holders)
 	codeInteger(c, &reference.Epoch, previous.Epoch)
 	codeInteger(c, &reference.PlacedAt, previous.PlacedAt)
+}
+
+func (c *itemCoder) codeHolders(holders *wire.Holders, previous wire.Holders) {
+	if c.hasUnpackedHolders {
+		codeText(c, holders, "")
+		return
+	}
+	layout := holders.GetLayout()
+	if codeInteger(c, &layout, previous.GetLayout()); c.isDecoding {
+		*holders = layout.UnpackHolders(c.readBytes(layout.GetPackedSize()))
+	} else {
+		c.data = holders.AppendPacked(c.data, layout)
+	}
 }
 
 func (c *itemCoder) codeRecord(record, previous *wire.Record) {

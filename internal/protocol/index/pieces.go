@@ -30,6 +30,9 @@ const (
 	kindCount
 )
 
+// packedHoldersFlag is set in the kind of every run from format 7 on.
+const packedHoldersFlag itemKind = 0x80
+
 var errMalformedPiece = errors.New("state piece is malformed")
 
 // PieceCursor is the first item of a piece. The zero value starts the first piece.
@@ -67,7 +70,7 @@ func newRunEncoder[Item any](e *pieceEncoder, codeItem func(item, previous *Item
 func (s *State) EncodePiece(cursor *PieceCursor) wire.StatePiece {
 	e := new(pieceEncoder)
 	for hasRoom := true; hasRoom && cursor.HasMore(); {
-		e.data = append(e.data, byte(cursor.kind), 0, 0)
+		e.data = append(e.data, byte(cursor.kind|packedHoldersFlag), 0, 0)
 		countOffset, previousCount := len(e.data)-2, e.itemCount
 		if hasRoom = s.encodeRun(e, cursor); hasRoom {
 			*cursor = PieceCursor{kind: cursor.kind + 1}
@@ -148,7 +151,8 @@ func (b *Builder) AddPiece(piece wire.StatePiece) error {
 		if totalCount += count; totalCount > maxPieceItemCount {
 			return errMalformedPiece
 		}
-		switch kind {
+		c.hasUnpackedHolders = kind&packedHoldersFlag == 0
+		switch kind &^ packedHoldersFlag {
 		case kindPage:
 			decodeRun(c, count, c.codePage, func(page wire.Page) { s.storePage(&page) })
 		case kindRecord:

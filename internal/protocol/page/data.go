@@ -170,7 +170,8 @@ func appendRecord(data []byte, record *wire.Record, prefixLength int) []byte {
 	for _, field := range [...]uint64{uint64(reference.Size), uint64(reference.Epoch), uint64(reference.PlacedAt)} {
 		data = binary.AppendUvarint(data, field)
 	}
-	return appendText(data, reference.Holders)
+	holderLayout := reference.Holders.GetLayout()
+	return reference.Holders.AppendPacked(binary.AppendUvarint(data, uint64(holderLayout)), holderLayout)
 }
 
 // reader returns zero values from the first read that exceeds data.
@@ -208,6 +209,7 @@ func (r *reader) readRecord(prefix []byte) (record wire.Record) {
 	copy(reference.Digest[:], r.readBytes(uint64(len(reference.Digest))))
 	copy(reference.Seed[:], r.readBytes(uint64(len(reference.Seed))))
 	reference.Size, reference.Epoch, reference.PlacedAt = uint32(r.readVarint()), wire.Epoch(r.readVarint()), wire.Timestamp(r.readVarint())
-	reference.Holders, record.Value = wire.Holders(r.readText()), reference
+	holderLayout := wire.HolderLayout(r.readVarint())
+	reference.Holders, record.Value = holderLayout.UnpackHolders(r.readBytes(holderLayout.GetPackedSize())), reference
 	return record
 }

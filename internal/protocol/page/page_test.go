@@ -93,8 +93,8 @@ func decodeHex(t testing.TB, text string) Data {
 func TestPageEncodingMatchesGoldenBytes(t *testing.T) {
 	reference := &wire.Reference{Digest: wire.Digest{0xd1}, Size: 300, Seed: wire.Seed{0x5e}, Holders: "\x00\x09", Epoch: 3, PlacedAt: 4}
 	records := []wire.Record{{Key: "ka", Version: 1, Inline: []byte("x")}, {Key: "kb", Version: 2, Value: reference}}
-	goldenByVersion := map[int]string{7: "07" + "0002" + "00000012" + "0000004d" + "016b" + "0161" + "01" + "04" + "78" +
-		"0162" + "02" + "02" + "d1" + strings.Repeat("00", 31) + "5e" + strings.Repeat("00", 15) + "ac02" + "03" + "04" + "020009"}
+	goldenByVersion := map[int]string{7: "07" + "0002" + "00000012" + "0000004c" + "016b" + "0161" + "01" + "04" + "78" +
+		"0162" + "02" + "02" + "d1" + strings.Repeat("00", 31) + "5e" + strings.Repeat("00", 15) + "ac02" + "03" + "04" + "2c" + "90"}
 	if actual := hex.EncodeToString(Encode(records)); actual != goldenByVersion[wire.FirstRollingFormat] {
 		t.Errorf("page = %s, expected %s: a change requires a new format and a gate", actual, goldenByVersion[wire.FirstRollingFormat])
 	}
@@ -135,7 +135,7 @@ func TestPageKeepsEveryFieldAndAnyKey(t *testing.T) {
 func BenchmarkFindRecord(b *testing.B) {
 	records := make([]wire.Record, 70)
 	for index := range records {
-		records[index] = wire.Record{Key: strings.Repeat("p", 33) + getKeyName(index) + strings.Repeat("s", 24), Version: 1 << 24, Value: &wire.Reference{Holders: wire.Holders(make([]byte, 32)), PlacedAt: 1 << 41}}
+		records[index] = wire.Record{Key: strings.Repeat("p", 33) + getKeyName(index) + strings.Repeat("s", 24), Version: 1 << 24, Value: &wire.Reference{Holders: wire.NewHolders(slices.Repeat([]wire.NodeID{4095}, 16)), PlacedAt: 1 << 41}}
 	}
 	page := Encode(records)
 	for index := 0; b.Loop(); index++ {
