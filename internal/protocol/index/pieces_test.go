@@ -2,7 +2,9 @@ package index
 
 import (
 	"bytes"
+	"encoding/hex"
 	"math/rand"
+	"os"
 	"reflect"
 	"slices"
 	"testing"
@@ -135,6 +137,22 @@ func TestChangeWithoutItsRecentRecordIsRejected(t *testing.T) {
 		if _, err := builder.GetState(wire.Checkpoint{}); err == nil {
 			t.Errorf("the state with the recent records %v was accepted", recent)
 		}
+	}
+}
+
+// The program of format 6 wrote the piece.
+func TestPieceWithUnpackedHoldersIsRead(t *testing.T) {
+	encoded, err := os.ReadFile("testdata/piece_format_6.hex")
+	items, decodeError := hex.DecodeString(string(bytes.TrimSpace(encoded)))
+	if err != nil || decodeError != nil {
+		t.Fatal(err, decodeError)
+	}
+	reference := wire.Reference{Size: 300, Holders: wire.NewHolders([]wire.NodeID{9, 4095, 0}), Epoch: 3}
+	expected := newState(&wire.State{
+		Pages: []wire.Page{{Object: reference}}, Recent: []wire.Record{{Key: "a", Version: 1, Value: &reference}, {Key: "b", Version: 2, Value: &reference}},
+	})
+	if _, err := assemblePieces(expected, []wire.StatePiece{{Items: items}}); err != nil {
+		t.Error(err)
 	}
 }
 
