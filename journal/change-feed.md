@@ -36,6 +36,15 @@ So the swap carries its records, and one path serves writes, imports and restore
 | 3 | 2.0 to 2.2, and 2.1 to 2.2 | 4.9 to 5.7, and 5.5 to 5.9 | 210, and 238 |
 | 32 | 4.9 to 5.4, and 5.5 to 6.1 | 39.4 to 43.0, and 47.0 to 49.4 | 1,248, and 1,449 |
 
+A value of up to 128 bytes has no object, so the swap and a segment each repeat it besides its page. An import of 1,000,000 keys of 100 bytes into 3 nodes, in three alternating runs on a busy machine:
+
+| | CPU time of the nodes, s | Duration, s | Peak RSS of a node, MiB | Disk of a node, MiB |
+|---|---|---|---|---|
+| bbe4acc0 | 16.3, 9.2, 8.6 | 70.1, 8.5, 5.5 | 87 to 108 | 172 to 179 |
+| 522e363c | 23.7, 20.7, 19.8 | 20.4, 12.5, 8.7 | 160 to 178 | 295 to 306 |
+
+A profile showed no single cause: appending to the change log took 6% of the CPU time. Three such imports in a row raised the peak RSS to 228 MiB.
+
 ## A new cursor
 
 | Option | Verdict |

@@ -338,7 +338,7 @@ Each of 100 scripts, or its adapted copy, ran once at 9634a06 on a busy machine.
 | `nginx_gzip_weak_etag` | Exit code 2 without `JS_CLIENT`, and 0 with it |
 | Adapted `outdated_roster_renews_lease_after_reset` | Changed contract: it only adds the waiver of the node that is cut off. |
 
-## Changed for the change feed, unreviewed
+## Changed for the change feed
 
 | Test | Change | Reason |
 |---|---|---|
@@ -349,6 +349,9 @@ Each of 100 scripts, or its adapted copy, ran once at 9634a06 on a busy machine.
 | The seeds' search for a stored object | It ignores segments. | No relocation moves them. |
 | The seeds' check that a node refuses a disk with a flipped bit | It exempts the queue of retained values. | A node reads that later, and skips a batch that fails its checksum. |
 | The simulator's fixture, and a third of the seeds | They set `SkipsValueRetention`. | Superseded values then go as early as before, so the retention hides no early deletion. |
+
+An independent review read each change. `TestWriteCost` is less strict by 5%, which is the feed's measured cost, and keeps a slack of 3.5%. `TestDiskUseLevelsOff` now covers the expiry, but not the default retention.
+The others are as strict. On 9 real nodes, the disks grew linearly under overwrites with the default retention, and levelled off at 102 to 123 MiB with one of 30 s.
 
 ## Changed for the retry storm, unreviewed
 
