@@ -81,8 +81,21 @@ The next run at the full size, at `119ea528` with 50 million keys and a block, h
 29 generators kept their schedule. They missed 184 of 21.5 million reads, nearly all of them errors for 11 keys from before the cutoff. Nine did not, each in steps in which its host took about a quarter of its time or more.
 
 The client made those stalls worse: a generator's dials rose from 2,000 to 25,000 or more in 5 s, and over half were racers. So it no longer races a connection to a node that already has one, or had one that expired, or after a late timer.
-A read of an unreachable key made 16 attempts, and now makes 9, because a node's error after its whole timeout narrows the last round. **No real run has measured these three rules.**
+A read of an unreachable key made 16 attempts, and now makes 9, because a node's error after its whole timeout narrows the last round. **No run has measured these three rules alone.**
 One racer instead of three for a client with history made `step-1s` miss on 3 of 6 seeds, and two racers on 1 of 8.
+
+## Ten times the capacity: no gain
+
+64 nodes on 2 cores got ten times their capacity of 3,900 to 4,700 reads a second for 10 s, with a tenth blocked. Both policies ran on the nodes of `a0c4978e`, alternately. Valid runs are bold.
+
+| | Before | After |
+|---|---|---|
+| Reads answered in the worst second | 0; 41; **10** | 8; **86**; 31 |
+| A7 | 7; 5; **4** s | 4; **4**; 4 s |
+| Generator lag | 4,892; 117; **24** ms | 120; **6**; 150 ms |
+
+The target of a quarter of the capacity is missed by far, and no run delivered the burst, because 135,000 to 187,000 attempts had no descriptor.
+After the onset the clients withhold most reads, and send 0.25 to 0.4 attempts for each. Most dials then come from new readers, which no history can slow down.
 
 ## What failed
 
@@ -97,4 +110,4 @@ One racer instead of three for a client with history made `step-1s` miss on 3 of
 `refusing-45` passes by its seed: 8 of 12 seeds missed up to 30 of 40,000 reads before, and 4 of 12 up to 7 after the fifth fix. It has 45% of the nodes refusing, which no promise covers.
 
 The model's nodes still have a read limit of 208 ms. With the coordinator's 700 ms, `slow-reads` misses 2 reads instead of 19%, but its queues drop at 100 ms, so the limit never acts:
-a flood at 65% misses 69% instead of 35%, and phones 47% instead of 1%. Whether real nodes behind such short queues do that is not known.
+a flood at 65% misses 69% instead of 35%, and phones 47% instead of 1%. With the target that falls with the refused share, they miss 65 and 38%. Whether real nodes behind such short queues do that is not known.
