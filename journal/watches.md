@@ -77,6 +77,8 @@ Two million followers connected over 28 s, and all were current after 38 s and 3
 |---|---|---|---|---|---|
 | No followers | Normal | | 0 | 4.26 | 167, 242 |
 | No followers | Onset | | 0 | 3.20 | 194, 278 |
+| One key, every second | Normal | 160 ms, 360 ms, 470 ms | 0 | 2.69 | 194, 320 |
+| The same | Onset | 180 ms, 1.86 s, 5.33 s | 0 | 2.22 | 238, 401 |
 | 96 a node and second, with a turn of 2 s | Normal | 150 ms, 350 ms, 520 ms | 0 | 3.65 | 305, 542 |
 | The same | Onset | 150 ms, 2.41 s, 7.42 s | 0 | 3.50 | 359, 620 |
 
