@@ -111,8 +111,10 @@ func buildLikelihoodTable(groupSize, spareCount int) likelihoodTable {
 
 // ChooseTrialSet returns the next nodes to block. It prefers the nodes whose membership is least certain, and
 // limits the expected number of members, because a barrier that always hedges reveals nothing.
-func (e *Estimator) ChooseTrialSet() []wire.NodeID {
-	const minWeight, maxMemberShare = 0.02, 0.14
+func (e *Estimator) ChooseTrialSet() []wire.NodeID { return e.chooseSetWithMemberShare(0.14) }
+
+func (e *Estimator) chooseSetWithMemberShare(maxMemberShare float64) []wire.NodeID {
+	const minWeight = 0.02
 	scores := make([]float64, e.config.NodeCount)
 	for id, probability := range e.probabilities {
 		scores[id] = (minWeight + probability*(1-probability)) / e.random.ExpFloat64()

@@ -126,12 +126,16 @@ func (s *simulation) runTrial(attacker strategy, trialTime time.Duration) {
 
 // startObservation passes done the latencies of ReadCount reads that are interval apart.
 func (s *simulation) startObservation(interval time.Duration, drawCoordinator func() wire.NodeID, done func([]time.Duration)) {
+	s.startReads(ReadCount, interval, drawCoordinator, done)
+}
+
+func (s *simulation) startReads(readCount int, interval time.Duration, drawCoordinator func() wire.NodeID, done func([]time.Duration)) {
 	var latencies []time.Duration
-	for index := range ReadCount {
+	for index := range readCount {
 		s.Schedule(time.Duration(index)*interval, func() {
 			sentAt := s.Now()
 			s.startRead(drawCoordinator(), func() {
-				if latencies = append(latencies, s.Now()-sentAt); len(latencies) == ReadCount {
+				if latencies = append(latencies, s.Now()-sentAt); len(latencies) == readCount {
 					done(latencies)
 				}
 			})

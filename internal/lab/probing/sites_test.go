@@ -3,12 +3,11 @@ package probing
 import (
 	"cmp"
 	"flag"
-	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
@@ -18,65 +17,118 @@ const siteCount = 3
 
 var (
 	siteRoundTripFlag = flag.Duration("site-round-trip", 0, "run TestMeasureCoverageOfSites with this round trip between three sites")
+	thirdSiteFlag     = flag.Bool("distant-third-site", false, "move the third site 80 and 150 ms away, and test the nearest majority of the first")
 	siteBudgetFlag    = flag.Int("site-budget", 0, "nodes of each site that a trial blocks, or 0 for a tenth")
 	lossRateFlag      = flag.Float64("loss", 1, "share of the packets of a blocked node that are lost")
+	delayFlag         = flag.Duration("delay", 0, "latency that is added to the packets of a blocked node")
+	readCountFlag     = flag.Int("reads", ReadCount, "reads of each observation")
 )
 
 // minGroupLifetime is 0.75 default epochs.
 const minGroupLifetime = 45 * time.Second
 
-// siteAttacker searches the members of each site separately, because each site has its own member for a slot. Node i
-// of the estimator of site s is node siteCount*i+s of the cluster.
+// siteAttack describes an attacker of a cluster at three sites.
+type siteAttack struct {
+	roundTrip time.Duration
+	// targetsMajority moves the third site far away. The attacker then tests whether the first two have a prompt majority.
+	// Otherwise it searches the members of each site separately, because each site has its own member for a slot.
+	targetsMajority bool
+	// lossRate and delay apply to the packets of the nodes of a trial.
+	lossRate float64
+	delay    time.Duration
+	// siteBudget and trialReadCount, unless zero, replace a tenth of the site and ReadCount.
+	siteBudget, trialReadCount int
+}
+
+// search estimates the members among nodes. It reads through coordinators.
+type search struct {
+	*Estimator
+	nodes, coordinators []wire.NodeID
+}
+
 type siteAttacker struct {
 	*simulation
-	roundTrip  time.Duration
-	siteConfig Config
-	// lossRate applies to the packets of the nodes of a trial.
-	lossRate   float64
-	estimators [siteCount]*Estimator
+	siteAttack
+	searches []search
 }
 
-func startSiteAttacker(t *testing.T, config Config, roundTrip time.Duration, seed uint64) *siteAttacker {
+func startSiteAttacker(t *testing.T, config Config, attack siteAttack, seed uint64) *siteAttacker {
 	t.Helper()
-	a := &siteAttacker{
-		roundTrip: roundTrip, lossRate: 1,
-		simulation: startSimulationOn(t, config, sim.Config{
-			Seed: seed, ZoneCount: siteCount, RoundTrips: sim.NewRoundTripMatrix(siteCount, roundTrip), Settings: wire.Settings{EpochDuration: time.Minute},
-		}),
-		siteConfig: Config{
-			NodeCount: config.NodeCount / siteCount, GroupSize: config.GroupSize / siteCount, Budget: config.Budget / siteCount,
-			MaxObservationCount: config.MaxObservationCount,
-		},
+	roundTrips := sim.NewRoundTripMatrix(siteCount, attack.roundTrip)
+	if attack.targetsMajority {
+		roundTrips = sim.NewRoundTripMatrix(siteCount, attack.roundTrip, 80*time.Millisecond, 150*time.Millisecond)
 	}
-	return a
+	clusterConfig := sim.Config{Seed: seed, ZoneCount: siteCount, RoundTrips: roundTrips, Settings: wire.Settings{EpochDuration: time.Minute}}
+	return &siteAttacker{siteAttack: attack, simulation: startSimulationOn(t, config, clusterConfig)}
 }
 
-func getSiteNode(site int, index wire.NodeID) wire.NodeID { return siteCount*index + wire.NodeID(site) }
+func (a *siteAttacker) startSearches() {
+	config := a.config
+	if a.searches = nil; a.targetsMajority {
+		nodes := slices.Concat(a.ListZoneNodes(0), a.ListZoneNodes(1))
+		config.NodeCount, config.GroupSize = len(nodes), config.GroupSize*2/siteCount
+		a.searches = []search{{NewEstimator(config, a.random), nodes, a.ListZoneNodes(0)}}
+		a.searches[0].tables = []likelihoodTable{buildMajorityTable(config.GroupSize, placement.GetMajority(a.config.GroupSize))}
+		return
+	}
+	for site := range siteCount {
+		nodes := a.ListZoneNodes(site)
+		config.NodeCount, config.GroupSize, config.Budget = len(nodes), a.config.GroupSize/siteCount, cmp.Or(a.siteBudget, a.config.Budget/siteCount)
+		a.searches = append(a.searches, search{NewEstimator(config, a.random), nodes, nodes})
+	}
+}
+
+// buildMajorityTable expects a fast read only while nearCount members include an unblocked majority. Even then, the
+// member of the slot may be blocked or distant.
+func buildMajorityTable(nearCount, majority int) likelihoodTable {
+	table := make(likelihoodTable, nearCount+1)
+	for blockedCount := range table {
+		fastOdds := 0.01
+		if nearCount-blockedCount >= majority {
+			fastOdds = 0.75 * (1 - float64(blockedCount)/float64(nearCount))
+		}
+		table[blockedCount][outcomeNoHedge], table[blockedCount][outcomeMemberHedge] = math.Log(fastOdds), math.Log(1-fastOdds)
+	}
+	return table
+}
 
 func (a *siteAttacker) unblockNodes() {
 	for _, node := range a.ListNodes() {
-		a.GetMachine(node).LossRate = 0
+		a.GetMachine(node).LossRate, a.GetMachine(node).ExtraLatency = 0, 0
 	}
 }
 
-// runTrial blocks one set at each site for a slot, and observes each site through its own coordinators.
+// getExcessLatency returns the part of the latencies of one observation that the blocked nodes have caused.
+func (a *siteAttacker) getExcessLatency(latencies []time.Duration) time.Duration {
+	excess := slices.Min(latencies) - a.roundTrip
+	switch {
+	case a.targetsMajority && excess > a.roundTrip*4/3, a.delay > 0 && excess > a.delay:
+		return memberHedgeThreshold
+	case a.targetsMajority, a.delay > 0:
+		return 0
+	case a.lossRate < 1:
+		// Through a lossy member, only some of the reads are slow.
+		return slices.Max(latencies) - a.roundTrip*4/3
+	}
+	return excess
+}
+
+// runTrial blocks one set of each search for a slot.
 func (a *siteAttacker) runTrial() {
 	a.unblockNodes()
-	for site, estimator := range a.estimators {
-		blocked := estimator.ChooseTrialSet()
+	readCount := cmp.Or(a.trialReadCount, ReadCount)
+	for _, s := range a.searches {
+		blocked := s.ChooseTrialSet()
+		if a.targetsMajority {
+			blocked = s.chooseSetWithMemberShare(0.25)
+		}
 		for _, index := range blocked {
-			a.GetMachine(getSiteNode(site, index)).LossRate = a.lossRate
+			machine := a.GetMachine(s.nodes[index])
+			machine.LossRate, machine.ExtraLatency = a.lossRate, a.delay
 		}
-		drawCoordinator := func() wire.NodeID {
-			return getSiteNode(site, DrawCoordinator(a.siteConfig.NodeCount, blocked, a.random))
-		}
-		a.startObservation(ReadInterval, drawCoordinator, func(latencies []time.Duration) {
-			// Through a lossy member, only some of the reads are slow.
-			latency := slices.Min(latencies)
-			if a.lossRate < 1 {
-				latency = slices.Max(latencies) - a.roundTrip/3
-			}
-			estimator.ObserveLatency(blocked, latency-a.roundTrip)
+		drawCoordinator := func() wire.NodeID { return s.coordinators[DrawCoordinator(len(s.coordinators), blocked, a.random)] }
+		a.startReads(readCount, ReadInterval*ReadCount/time.Duration(readCount), drawCoordinator, func(latencies []time.Duration) {
+			s.ObserveLatency(blocked, a.getExcessLatency(latencies))
 		})
 	}
 	a.RunFor(SlotDuration)
@@ -85,10 +137,10 @@ func (a *siteAttacker) runTrial() {
 // countCoveredMembers returns the members among the nodes of all sites that are most likely to be members.
 func (a *siteAttacker) countCoveredMembers() int {
 	probabilities := make([]float64, a.config.NodeCount)
-	for site, estimator := range a.estimators {
-		estimator.ChooseBestSet()
-		for index, probability := range estimator.probabilities {
-			probabilities[getSiteNode(site, wire.NodeID(index))] = probability
+	for _, s := range a.searches {
+		s.ChooseBestSet()
+		for index, probability := range s.probabilities {
+			probabilities[s.nodes[index]] = probability
 		}
 	}
 	return CountBlockedMembers(selectHighest(probabilities, a.config.Budget), a.members)
@@ -118,9 +170,7 @@ func (a *siteAttacker) attackGroup(t *testing.T) (coveredCount int, lifetime tim
 	t.Helper()
 	epoch, startedAt := a.getEpoch(), a.Now()
 	a.members = a.GetNode(a.GetShardProgress(1).Leader).GetNodeStatus().Directory[1].Members
-	for site := range a.estimators {
-		a.estimators[site] = NewEstimator(a.siteConfig, a.random)
-	}
+	a.startSearches()
 	for a.RunFor(SlotDuration - a.Now()%SlotDuration); a.getEpoch() == epoch && a.Now()-startedAt < minGroupLifetime; a.runTrial() {
 		if err := a.GetFailure(); err != nil {
 			t.Fatal(err)
@@ -129,30 +179,48 @@ func (a *siteAttacker) attackGroup(t *testing.T) (coveredCount int, lifetime tim
 	return a.countCoveredMembers(), a.Now() - startedAt
 }
 
-// TestMeasureCoverageOfSites prints the figures of journal/distance.md.
+// measureMedianRead reads through all sites for 4 s.
+func (a *siteAttacker) measureMedianRead() time.Duration {
+	var latencies []time.Duration
+	for range 40 {
+		a.startObservation(ReadInterval, func() wire.NodeID { return DrawCoordinator(a.config.NodeCount, nil, a.random) },
+			func(observed []time.Duration) { latencies = append(latencies, observed...) })
+		a.RunFor(SlotDuration)
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2]
+}
+
+// TestMeasureCoverageOfSites prints the figures of journal/probing-across-sites.md.
 func TestMeasureCoverageOfSites(t *testing.T) {
 	if *siteRoundTripFlag == 0 {
 		t.Skip("needs -site-round-trip")
 	}
 	config := newConfig(*nodeCountFlag)
+	attack := siteAttack{
+		roundTrip: *siteRoundTripFlag, targetsMajority: *thirdSiteFlag, lossRate: *lossRateFlag, delay: *delayFlag,
+		siteBudget: *siteBudgetFlag, trialReadCount: *readCountFlag,
+	}
 	for seed := range uint64(*seedCountFlag) {
-		a := startSiteAttacker(t, config, *siteRoundTripFlag, seed+1)
-		a.lossRate, a.siteConfig.Budget = *lossRateFlag, cmp.Or(*siteBudgetFlag, a.siteConfig.Budget)
-		for _, attack := range []func(*testing.T) (int, time.Duration){a.attackNextGroup, a.attackGroup} {
-			count, lifetime := attack(t)
-			t.Logf("seed %d: %d members after %v; the majority is %d", seed+1, count, lifetime.Round(SlotDuration), placement.GetMajority(config.GroupSize))
-		}
+		a := startSiteAttacker(t, config, attack, seed+1)
+		count, lifetime := a.attackNextGroup(t)
+		successorCount, successorLifetime := a.attackGroup(t)
+		t.Logf("seed %d: %d members after %v, then %d after %v; the majority is %d", seed+1, count, lifetime.Round(SlotDuration),
+			successorCount, successorLifetime.Round(SlotDuration), placement.GetMajority(config.GroupSize))
 	}
 }
 
 // Without an early rotation, each of these attackers finds a majority.
 func TestGroupAcrossSitesRotatesBeforeProbingFindsAMajority(t *testing.T) {
+	const roundTrip = 30 * time.Millisecond
 	config := newConfig(256)
-	for _, budget := range []int{config.Budget / siteCount, 2} {
-		a := startSiteAttacker(t, config, 30*time.Millisecond, 1)
-		a.siteConfig.Budget = budget
-		if count, lifetime := a.attackNextGroup(t); count >= placement.GetMajority(config.GroupSize) {
-			t.Errorf("with %d blocked nodes at each site, the attacker found %d of %d members in %v", budget, count, config.GroupSize, lifetime)
+	for name, attack := range map[string]siteAttack{
+		"a tenth blocked":         {roundTrip: roundTrip, lossRate: 1},
+		"two blocked at one site": {roundTrip: roundTrip, lossRate: 1, siteBudget: 2},
+		"a loss of 15%":           {roundTrip: roundTrip, lossRate: 0.15},
+	} {
+		if count, lifetime := startSiteAttacker(t, config, attack, 1).attackNextGroup(t); count >= placement.GetMajority(config.GroupSize) {
+			t.Errorf("%s: the attacker found %d of %d members in %v", name, count, config.GroupSize, lifetime)
 		}
 	}
 }
@@ -161,7 +229,7 @@ func TestGroupAcrossSitesRotatesBeforeProbingFindsAMajority(t *testing.T) {
 func TestSuccessorsOfAProbedGroupUseAllMembersForAWhile(t *testing.T) {
 	const roundTrip = 30 * time.Millisecond
 	config := newConfig(256)
-	a := startSiteAttacker(t, config, roundTrip, 1)
+	a := startSiteAttacker(t, config, siteAttack{roundTrip: roundTrip, lossRate: 1}, 1)
 	a.attackNextGroup(t)
 	if count, lifetime := a.attackGroup(t); count >= placement.GetMajority(config.GroupSize) || lifetime < minGroupLifetime {
 		t.Errorf("the attacker found %d of the %d members of the successor, which lived for %v", count, config.GroupSize, lifetime)
@@ -169,26 +237,8 @@ func TestSuccessorsOfAProbedGroupUseAllMembersForAWhile(t *testing.T) {
 	for rotationCount := 1; rotationCount <= 4; rotationCount++ {
 		a.waitForRotation(t)
 		a.RunFor(5 * time.Second)
-		var latencies []time.Duration
-		for range 40 {
-			a.startObservation(ReadInterval, func() wire.NodeID { return DrawCoordinator(config.NodeCount, nil, a.random) },
-				func(observed []time.Duration) { latencies = append(latencies, observed...) })
-			a.RunFor(SlotDuration)
-		}
-		slices.Sort(latencies)
-		if median := latencies[len(latencies)/2]; median < 2*roundTrip != (rotationCount == 4) {
+		if median := a.measureMedianRead(); median < 2*roundTrip != (rotationCount == 4) {
 			t.Errorf("%d rotations after the attack, the median read takes %v", rotationCount, median)
 		}
 	}
-}
-
-func TestProbingByLossStaysBelowAMajorityAcrossSites(t *testing.T) {
-	config := newConfig(256)
-	a := startSiteAttacker(t, config, 30*time.Millisecond, 1)
-	a.lossRate = 0.15
-	var violation error
-	if count, lifetime := a.attackNextGroup(t); count >= placement.GetMajority(config.GroupSize) {
-		violation = fmt.Errorf("the attacker found %d of %d members in %v", count, config.GroupSize, lifetime)
-	}
-	knownbug.ExpectFailure(t, "bug-probing-across-sites", violation)
 }

@@ -26,6 +26,8 @@ type Machine struct {
 	BatchLatency Latency
 	// LossRate is the share of the datagrams to and from this machine that are lost, beside the network's.
 	LossRate float64
+	// ExtraLatency is added to the packets to and from this machine.
+	ExtraLatency time.Duration
 	// SentByteCount includes the fragments that were resent.
 	SentByteCount int
 	// HandshakeCount counts the streams that ProbeStream has opened from or to this machine.

@@ -129,7 +129,8 @@ func (n *Network) GetRoundTrip(from, to wire.NodeID) time.Duration {
 
 // drawLatency returns the time that one packet takes.
 func (n *Network) drawLatency(from, to wire.NodeID) time.Duration {
-	return n.GetRoundTrip(from, to)/2 + n.Conditions.Latency.Draw(n.world.Random)
+	extraLatency := n.world.machines[from].ExtraLatency + n.world.machines[to].ExtraLatency
+	return n.GetRoundTrip(from, to)/2 + extraLatency + n.Conditions.Latency.Draw(n.world.Random)
 }
 
 func (n *Network) transmit(message Message) {
