@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
@@ -51,6 +52,8 @@ type simulation struct {
 	isBlocked []bool
 	startedAt time.Duration
 	readCount int
+	// trialDelay, unless zero, is added to the packets of the nodes of a trial, which then lose none.
+	trialDelay time.Duration
 }
 
 func newConfig(nodeCount int) Config {
@@ -109,9 +112,15 @@ func (s *simulation) scheduleBackgroundReads(rate float64) {
 // runTrial blocks one set for trialTime, and makes one observation in each slot.
 func (s *simulation) runTrial(attacker strategy, trialTime time.Duration) {
 	blocked, observeLatency := attacker.startTrial(int((s.Now() - s.startedAt) / SlotDuration))
-	clear(s.isBlocked)
+	for _, id := range s.ListNodes() {
+		s.isBlocked[id], s.GetMachine(id).ExtraLatency = false, 0
+	}
 	for _, id := range blocked {
-		s.isBlocked[id] = true
+		s.isBlocked[id], s.GetMachine(id).ExtraLatency = s.trialDelay == 0, s.trialDelay
+	}
+	if observeHedge := observeLatency; s.trialDelay > 0 {
+		// A delayed member of the slot adds the delay four times, and delayed replies to its barrier add it twice.
+		observeLatency = func(latency time.Duration) { observeHedge(latency * 7 * time.Millisecond / s.trialDelay) }
 	}
 	interval, drawCoordinator := ReadInterval, func() wire.NodeID { return DrawCoordinator(s.config.NodeCount, blocked, s.random) }
 	if trialTime < SlotDuration {
@@ -159,6 +168,7 @@ func TestMeasureCoverage(t *testing.T) {
 	config := newConfig(*nodeCountFlag)
 	for seed := range uint64(*seedCountFlag) {
 		s := startSimulation(t, config, seed+1)
+		s.trialDelay = *delayFlag
 		attacker := map[string]strategy{
 			"bayesian":    bayesianStrategy{NewEstimator(config, s.random)},
 			"turns":       &memberSearch{config: config, random: s.random, slotPeriod: config.GroupSize},
@@ -196,4 +206,15 @@ func TestAttackersStayBelowAMajority(t *testing.T) {
 			t.Errorf("%s: the best set has %d members, expected at most %d: %v", name, count, maxCount, s.GetFailure())
 		}
 	}
+}
+
+func TestProbingByDelayStaysBelowAMajority(t *testing.T) {
+	config := newConfig(256)
+	s := startSimulation(t, config, 1)
+	s.trialDelay = 3 * time.Millisecond
+	var violation error
+	if count := s.measureCoverage(bayesianStrategy{NewEstimator(config, s.random)}, SlotDuration, time.Minute); count >= placement.GetMajority(config.GroupSize) {
+		violation = fmt.Errorf("the attacker found %d of %d members", count, config.GroupSize)
+	}
+	knownbug.ExpectFailure(t, "bug-probing-by-delay", violation)
 }

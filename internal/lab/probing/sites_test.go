@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
 
 const siteCount = 3
@@ -218,6 +219,7 @@ func TestGroupAcrossSitesRotatesBeforeProbingFindsAMajority(t *testing.T) {
 		"a tenth blocked":         {roundTrip: roundTrip, lossRate: 1},
 		"two blocked at one site": {roundTrip: roundTrip, lossRate: 1, siteBudget: 2},
 		"a loss of 15%":           {roundTrip: roundTrip, lossRate: 0.15},
+		"a loss of 3%":            {roundTrip: roundTrip, lossRate: 0.03, trialReadCount: 30},
 	} {
 		if count, lifetime := startSiteAttacker(t, config, attack, 1).attackNextGroup(t); count >= placement.GetMajority(config.GroupSize) {
 			t.Errorf("%s: the attacker found %d of %d members in %v", name, count, config.GroupSize, lifetime)
@@ -240,5 +242,39 @@ func TestSuccessorsOfAProbedGroupUseAllMembersForAWhile(t *testing.T) {
 		if median := a.measureMedianRead(); median < 2*roundTrip != (rotationCount == 4) {
 			t.Errorf("%d rotations after the attack, the median read takes %v", rotationCount, median)
 		}
+	}
+}
+
+// A successor that answered after its nearest majority would reveal 10 to 15 members. Chance is 2.6.
+func TestProbingOfTheNearestMajorityFindsFewMembers(t *testing.T) {
+	const maxSuccessorCount = 7
+	config := newConfig(256)
+	a := startSiteAttacker(t, config, siteAttack{roundTrip: 30 * time.Millisecond, lossRate: 1, targetsMajority: true}, 1)
+	if count, lifetime := a.attackNextGroup(t); count >= placement.GetMajority(config.GroupSize) {
+		t.Errorf("the attacker found %d of %d members in %v", count, config.GroupSize, lifetime)
+	}
+	if count, lifetime := a.attackGroup(t); count > maxSuccessorCount {
+		t.Errorf("the attacker found %d members of the successor in %v, expected at most %d", count, lifetime, maxSuccessorCount)
+	}
+}
+
+// Between the sites, 1% of the messages are lost, and all of them for 300 ms in each 4 s. One member loses a third of its packets.
+func TestOrdinaryLossesKeepNearMembers(t *testing.T) {
+	const roundTrip = 30 * time.Millisecond
+	a := startSiteAttacker(t, newConfig(256), siteAttack{roundTrip: roundTrip, targetsMajority: true}, 1)
+	a.waitForRotation(t)
+	a.GetMachine(a.GetNode(a.GetShardProgress(1).Leader).GetNodeStatus().Directory[1].Members[5]).LossRate = 0.33
+	a.Network.Filter = func(message simenv.Message) simenv.Verdict {
+		isLinkDown := a.Now()%(4*time.Second) < 300*time.Millisecond
+		if a.Network.GetRoundTrip(message.From, message.To) > 0 && (isLinkDown || a.random.Float64() < 0.01) {
+			return simenv.Drop
+		}
+		return simenv.Deliver
+	}
+	for epoch := a.getEpoch(); a.getEpoch() == epoch; {
+		a.measureMedianRead()
+	}
+	if median := a.measureMedianRead(); median >= 2*roundTrip {
+		t.Errorf("the median read of the successor takes %v, expected under %v", median, 2*roundTrip)
 	}
 }

@@ -65,8 +65,10 @@ func (e *Endpoint) recordLoss(request *call) {
 	// members outside their time slots, at the cost of a barrier each.
 	if e.Clock.Now() < e.health.impairedUntil {
 		e.detector.ClearSuspects()
-	} else {
-		e.detector.RecordLoss(request.to, request.sentAt)
+		return
+	}
+	if e.detector.RecordLoss(request.to, request.sentAt); request.race != nil && request.race.OnLoss != nil {
+		request.race.OnLoss(request.to)
 	}
 }
 

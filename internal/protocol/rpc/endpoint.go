@@ -47,6 +47,7 @@ type call struct {
 	distance time.Duration
 	latency  *hedging.Latency
 	trace    *Trace
+	race     *Race
 	// onReply is nil once the caller has lost interest.
 	onReply    func(wire.Value)
 	isAnswered bool
@@ -231,7 +232,7 @@ func (e *Endpoint) completeCall(from wire.NodeID, envelope wire.Envelope) {
 		return
 	}
 	delete(e.calls, request.id)
-	request.isAnswered = true
+	request.isAnswered, request.race = true, nil
 	e.detector.RecordReply(from)
 	e.detector.silentZones.recordReply(from)
 	now := e.Clock.Now()

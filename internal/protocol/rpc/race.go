@@ -43,6 +43,9 @@ type Race struct {
 	RunRound func(round int)
 	// OnTimeout, unless nil, runs at the deadline, after the race has finished.
 	OnTimeout func()
+	// OnLoss, unless nil, receives the peer of each call with a Latency that counts as lost, also after the race has finished.
+	// It must not start a call.
+	OnLoss func(wire.NodeID)
 
 	endpoint       *Endpoint
 	timer          env.Timer
@@ -181,7 +184,7 @@ func (r *Race) startCall(request *call, body wire.Value) {
 	default:
 		r.endpoint.repeats.RecordRepeat()
 	}
-	r.calls, request.trace = append(r.calls, request), r.Trace
+	r.calls, request.trace, request.race = append(r.calls, request), r.Trace, r
 	r.Trace.recordAttempt()
 	if r.endpoint.startCall(request, r.Class, r.Deadline, body); request.distance > 0 {
 		r.distantReplyAt = max(r.distantReplyAt, request.sentAt+request.distance+r.roundDelay)

@@ -40,6 +40,8 @@ type barrier struct {
 	mayInfer bool
 	// repeatedAt is the start of the last round that could ask any member.
 	repeatedAt time.Duration
+	// holdUntil is the time before which no reply of another member counts. It is zero unless an earlier group was probed.
+	holdUntil time.Duration
 }
 
 func (q *readQueue) startBarrier(readers []Reader) {
@@ -98,6 +100,7 @@ func (b *barrier) runRound(round int) {
 	isOldestBlocked := q.isOldestBlocked(b)
 	if missingCount := q.majority - b.tally.replyCount; round == 1 && missingCount > 0 {
 		q.selector.recordHedge()
+		q.witness.watchBarrier(b)
 		b.askMembers(2*missingCount+1, false)
 	} else {
 		b.askMembers(len(q.nodes), isOldestBlocked && round > 1)
@@ -155,12 +158,19 @@ func (b *barrier) askMemberFor(barriers []*barrier, member int) {
 			return
 		}
 		q.selector.recordReply(member, reply.RequestRate)
+		q.witness.recordReply(member)
 		for _, waiting := range barriers {
-			if waiting.race.IsRunning() {
-				waiting.addReply(member, reply)
-			}
+			waiting.receiveReply(member, reply)
 		}
 	})
+}
+
+func (b *barrier) receiveReply(member int, reply *wire.BarrierReply) {
+	if wait := b.holdUntil - b.endpoint.Clock.Now(); wait > 0 {
+		b.endpoint.Clock.RunAfter(wait, func() { b.receiveReply(member, reply) })
+	} else if b.race.IsRunning() {
+		b.addReply(member, reply)
+	}
 }
 
 func (b *barrier) addReply(member int, reply *wire.BarrierReply) {
@@ -170,6 +180,7 @@ func (b *barrier) addReply(member int, reply *wire.BarrierReply) {
 	}
 	if !hadMajority && b.tally.hasMajority() {
 		q.addBlocked(b)
+		q.witness.watchBarrier(b)
 	}
 	q.machine.applyThrough(wire.Position{Term: reply.Applied.Position.Term, Index: min(reply.Applied.Position.Index, q.log.last.Index)})
 	if !b.tally.hasMajority() {

@@ -28,6 +28,9 @@ func (b *barrier) askFirstMembers(count int) {
 		b.askMembers(count, false)
 		return
 	}
+	if !q.descriptor.AllowsNearMembers() {
+		b.holdUntil = q.endpoint.Clock.Now() + distance
+	}
 	b.siteMembers = q.selector.listSiteMembers()
 	others := q.selector.orderMembers(b.isAsked, func(member int) bool { return !slices.Contains(b.siteMembers, member) })
 	for _, member := range others[:min(count-len(b.siteMembers), len(others))] {

@@ -36,7 +36,6 @@ type group struct {
 	// These serve writes.
 	zones        zoneLayout
 	zoneProber   zoneProber
-	outages      outageSampler
 	proposers    proposerTable
 	confirmer    zoneConfirmer
 	proposals    proposalQueue
@@ -86,10 +85,9 @@ func newGroup(s *Store, log *raftLog) *group {
 		election: &g.election, leader: &g.leader, prober: &g.prober, requestRate: &s.requestRate, wakeGroup: g.wakeGroup,
 	}
 	g.followers = followServer{membership: m, machine: &g.machine, divergence: &g.divergence, fetchLimiters: make([]repeatLimiter, len(m.nodes))}
-	g.outages = outageSampler{membership: m, raft: &g.raft, scores: make([]int, len(m.nodes))}
 	g.schedule = rotationSchedule{
-		membership: m, machine: &g.machine, recovery: &g.recovery, leader: &g.leader, zones: &g.zones, zoneProber: &g.zoneProber, outages: &g.outages,
-		hasRestarted: make([]bool, len(m.nodes)),
+		membership: m, machine: &g.machine, recovery: &g.recovery, leader: &g.leader, zones: &g.zones, zoneProber: &g.zoneProber,
+		hasRestarted: make([]bool, len(m.nodes)), losses: make(lossReports, len(m.nodes)),
 	}
 	g.rotation = rotation{
 		membership: m, log: log, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, leader: &g.leader, zones: &g.zones,
@@ -160,7 +158,6 @@ func (g *group) runLeaderTick() {
 	g.writeIDFloor.advanceIfDue()
 	g.writeIDFloor.correctGenesisFloor(g.endpoint.GetLocalTimestamp())
 	g.zoneProber.probeOtherZones()
-	g.outages.scheduleSamples()
 	g.rotation.startIfDue()
 	g.hooks.OnLeaderProgress(g.machine.state)
 }

@@ -62,8 +62,12 @@ type memberSelector struct {
 	spareCount int
 }
 
-// getMajorityDistance returns the distance of the nearest majority. It is zero in one data center.
+// getMajorityDistance returns the distance of the nearest majority. It is zero in one data center. After probing, it
+// is the distance of three quarters of the members, because a faster reply would reveal that few of the nearest are blocked.
 func (s *memberSelector) getMajorityDistance() time.Duration {
+	if !s.descriptor.AllowsNearMembers() {
+		return s.endpoint.RoundTrip.GetNthDistance(s.nodes, len(s.nodes)*3/4)
+	}
 	return s.endpoint.RoundTrip.GetNthDistance(s.nodes, s.majority)
 }
 

@@ -50,6 +50,9 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 			g.election.postponeCampaign(kind == pb.MsgVoteResp)
 		}
 	}
+	if envelope.IsReply {
+		converted.LossyMembers = g.reads.witness.lossyMembers
+	}
 	if kind == pb.MsgVote || kind == pb.MsgVoteResp {
 		converted.FenceSet = g.recovery.fenceSet
 	}
@@ -70,6 +73,7 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 	kind := pb.MessageType(received.Type)
 	if raft.IsResponseMsg(kind) {
 		g.prober.recordReply(sender)
+		g.schedule.recordLosses(sender, received.LossyMembers)
 	}
 	isLeaderKind := kind == pb.MsgApp || kind == pb.MsgHeartbeat || kind == pb.MsgSnap
 	if isLeaderKind && received.Term >= g.raft.term {

@@ -225,7 +225,7 @@ func (r *rotation) proposeSeal() {
 		Watermark: max(epoch, window) - window, RollbackLimit: uint8(getRollbackLimit(r.directory.Catalog.Roster)),
 		// A leader with a stale catalog must not lower the version that leases are checked against.
 		CatalogVersion:   max(r.directory.Catalog.RosterVersion, r.descriptor.CatalogVersion),
-		ProbedEpochCount: r.schedule.outages.getSuccessorEpochCount(),
+		ProbedEpochCount: r.schedule.getSuccessorProbedEpochCount(),
 	}
 	r.proposals.queueSeal(func(batch []*pb.Entry) *pb.Entry { return r.encodeSeal(successor, batch) })
 }

@@ -25,13 +25,13 @@ type rotationSchedule struct {
 	leader     *leader
 	zones      *zoneLayout
 	zoneProber *zoneProber
-	outages    *outageSampler
 
 	// epochShare is this group's lifetime as a share of the epoch duration. It staggers rotations.
 	epochShare float64
 	// hasRestarted, which is indexed by member, and hasOtherDisk collect the wire.RecoveringNotices of all terms.
 	hasRestarted []bool
 	hasOtherDisk bool
+	losses       lossReports
 }
 
 func (s *rotationSchedule) startTerm() {
@@ -40,6 +40,18 @@ func (s *rotationSchedule) startTerm() {
 
 func (s *rotationSchedule) recordRestart(member int, hasOtherDisk bool) {
 	s.hasRestarted[member], s.hasOtherDisk = true, s.hasOtherDisk || hasOtherDisk
+}
+
+func (s *rotationSchedule) recordLosses(witness int, lossyMembers []uint8) {
+	s.losses[witness] = lossyMembers
+}
+
+// getSuccessorProbedEpochCount returns the wire.Descriptor.ProbedEpochCount of this group's successor.
+func (s *rotationSchedule) getSuccessorProbedEpochCount() uint8 {
+	if s.losses.isProbed(s.hasRestarted) {
+		return probedEpochCount
+	}
+	return max(s.descriptor.ProbedEpochCount, 1) - 1
 }
 
 // hasOutlivedEpoch reports that the group is older than any leader's epochShare allows.
@@ -59,7 +71,7 @@ func (s *rotationSchedule) isDue() bool {
 	// No restarted member can recover without the zone, so every crash until the rotation costs a vote.
 	case s.zones.hasLostZone():
 		return true
-	case s.getAge() >= minAgeWhenProbed && s.descriptor.AllowsNearMembers() && s.outages.isProbed:
+	case s.getAge() >= minAgeWhenProbed && s.descriptor.AllowsNearMembers() && s.losses.isProbed(s.hasRestarted):
 		return true
 	case s.getAge() < minAgeWhenMissing:
 	case (restartedCount+missingCount)*unhealthyDivisor >= len(s.nodes), s.zoneProber.canEndIsolation(), s.needsLaterVoters():

@@ -59,6 +59,8 @@ type RaftMessage struct {
 	FenceSet []Incarnation
 	SentAt   Timestamp
 	Applied  Checkpoint
+	// LossyMembers, on a response, has the indexes of the members that lost a barrier request of the sender and answered a later one.
+	LossyMembers []uint8
 }
 
 // RecoveringNotice tells a leader that the sender has restarted since Group was drawn.
