@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -103,11 +102,9 @@ func TestWrittenKeyIsReadDuringTheLossOfItsLeadersZone(t *testing.T) {
 func TestDistantReaderGetsAWrittenKeyDuringTheLossOfItsLeadersZone(t *testing.T) {
 	// A reader whose near zone is lost, or who hedges, connects to another zone.
 	const roundTrip, clientLatency = 150 * time.Millisecond, 2 * 150 * time.Millisecond
-	var violation error
-	for seed := uint64(0); seed < 10 && violation == nil; seed++ {
+	for seed := range uint64(10) {
 		if slowestRead, _ := measureLossOfLeadersZone(t, seed, roundTrip); slowestRead+clientLatency > 2*time.Second {
-			violation = fmt.Errorf("a read took %v at the nodes, and %v more at the client", slowestRead, clientLatency)
+			t.Errorf("seed %d: a read took %v at the nodes, and %v more at the client", seed+1, slowestRead, clientLatency)
 		}
 	}
-	knownbug.ExpectFailure(t, "bug-reads-wait-for-distant-election", violation)
 }

@@ -147,10 +147,11 @@ func (e *election) recordRecovery() {
 	e.holdCampaign()
 }
 
-// getTurnDelay lets the members after the last known leader campaign in turn.
+// getTurnDelay lets the members after the last known leader campaign in turn. A turn does not include the distance,
+// because most turns may belong to members that are lost or have an older log. recordRival decides between the sites.
 func (e *election) getTurnDelay() time.Duration {
 	rank := (e.selfIndex - e.leaderIndex - 1 + len(e.nodes)) % len(e.nodes)
-	return time.Duration(rank+1) * e.endpoint.RoundTrip.GetTimeout()
+	return time.Duration(rank+1) * e.endpoint.RoundTrip.Excess.GetTimeout()
 }
 
 // recordMajorityContact must be called when a suspension has ended. All members resume at about the same time.
