@@ -114,7 +114,10 @@ func (call *memberCall) selectMember(group wire.GroupAddress) wire.NodeID {
 		}
 		ordered := orderSlotMembers(members, group.ID, c.getSlot())
 		if len(call.tried) < NearAttemptCount {
-			c.moveNearFirst(call.Shard, ordered)
+			near := slices.Clone(members)
+			if count := c.moveNearFirst(call.Shard, near); count < len(members) {
+				ordered = append(orderSlotMembers(near[count-(count+2)/3:count], group.ID, c.getSlot()), ordered...)
+			}
 		}
 		candidates = c.endpoint.OrderSharedCandidates(ordered, first)
 	}
