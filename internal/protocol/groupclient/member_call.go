@@ -114,10 +114,7 @@ func (call *memberCall) selectMember(group wire.GroupAddress) wire.NodeID {
 		}
 		ordered := orderSlotMembers(members, group.ID, c.getSlot())
 		if len(call.tried) < NearAttemptCount {
-			near := slices.Clone(members)
-			if count := c.moveNearFirst(call.Shard, near); count < len(members) {
-				ordered = append(orderSlotMembers(near[count-(count+2)/3:count], group.ID, c.getSlot()), ordered...)
-			}
+			c.moveNearFirst(call.Shard, ordered)
 		}
 		candidates = c.endpoint.OrderSharedCandidates(ordered, first)
 	}
