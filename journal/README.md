@@ -462,7 +462,8 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A slow commit repeated each step of the write ID floor | fixed | [write-id-floor-step-repeated](bug-write-id-floor-step-repeated.md) |
 | A path that dropped full-size TCP segments counted as healthy | fixed | [large-packets-dropped](bug-large-packets-dropped.md) |
 | A distant member counts as inactive | fixed | [distant-member-counts-as-inactive](bug-distant-member-counts-as-inactive.md) |
-| Probing by packet loss finds a group that spans sites | open | [probing-across-sites](bug-probing-across-sites.md) |
+| Probing by packet loss finds a group that spans sites | fixed | [probing-across-sites](bug-probing-across-sites.md) |
+| Probing by a small delay finds a group | open | [probing-by-delay](bug-probing-by-delay.md) |
 | The health check on a node warns behind a load balancer | open | [check-on-node-behind-balancer](bug-check-on-node-behind-balancer.md) |
 | A part of another file made the next import of a file need `--reimport` | fixed | [unrelated-import-blocks-next-import](bug-unrelated-import-blocks-next-import.md) |
 | A node that was cut off reported its shards as down | fixed | [hot-shard-relays](hot-shard-relays.md#what-failed) |
@@ -484,7 +485,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A flood alone fired `ShiftkvReadsFailing` | fixed | [flood-fires-read-alert](bug-flood-fires-read-alert.md) |
 | A final token import kept a token that an earlier import had revived | fixed | [final-import-keeps-revoked-token](bug-final-import-keeps-revoked-token.md) |
 | A Raft message of a negative type made a node panic | fixed | [negative-raft-type](bug-negative-raft-type.md) |
-| After the loss of a distant zone, reads of its last writes wait for an election | open, in whole or in part | [reads-wait-for-distant-election](bug-reads-wait-for-distant-election.md) |
+| After the loss of a distant zone, reads of its last writes wait for an election | fixed | [reads-wait-for-distant-election](bug-reads-wait-for-distant-election.md) |
 | Writes are slow for seconds after one of two zones returns | open | [slow-writes-after-second-zone-returns](bug-slow-writes-after-second-zone-returns.md) |
 | One client, or the onset of congestion, stops the first reads of all followers of a node | fixed | [watch-read-budget-debt](bug-watch-read-budget-debt.md) |
 | Slow followers of one address end the fast followers of another | fixed | [watch-event-payer](bug-watch-event-payer.md) |

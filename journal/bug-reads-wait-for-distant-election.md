@@ -1,6 +1,6 @@
 # After the loss of a distant zone, reads of its last writes wait for an election
 
-**Open in part. Found by** a one-way cut of the central zone on 30 real nodes, with zones 30, 80 and 150 ms apart. Three reads of one key missed 2 s.
+**Fixed. Found by** a one-way cut of the central zone on 30 real nodes, with zones 30, 80 and 150 ms apart. Three reads of one key missed 2 s.
 The harness and the simulator had delivered the packets in transit at a cut, so all survivors had the same log. The harness now drops them.
 
 **Cause.** An entry that reached only one remaining zone may be committed, so [reads of its key wait](bug-silent-leader-on-slow-disks.md) for the next leader. With a majority 150 ms away, that takes
@@ -17,7 +17,11 @@ Each row has about 205 simulated losses at 24 nodes. In 240 losses of any zone a
 
 **Failed attempt.** Campaigning as soon as the zone is silent lowered the median by 170 ms, but the members notice that at different times, and the slowest read rose to 1,940 ms.
 
-**Open.** The client's hedges and handshakes come on top. With the fixes, 2 of 22,000 reads elsewhere missed in five real losses of the central zone, on a busy machine.
-Acknowledging a write only once a majority knows its commit would remove the wait, at the cost of a round trip for every write.
+**The turns.** The client's hedges and handshakes come on top, and with those fixes 2 of 22,000 reads elsewhere missed in five real losses of the central zone. The members campaigned in turn,
+one round trip between sites apart, but only the third with the newest log could win. Since rivals withdraw, a turn need not include the distance. On 40 seeds, the slowest read fell from 1,776 to 1,510 ms,
+and the median of those that waited from about 1,650 to 1,410 ms. Ending the stall timeout once the leader's zone is silent again gained nothing on top (1,536 ms).
 
-**Tests.** `TestWrittenKeyIsReadDuringTheLossOfItsLeadersZone`. `TestDistantReaderGetsAWrittenKeyDuringTheLossOfItsLeadersZone` is expected to fail.
+**Not built.** Acknowledging a write only once a majority knows its commit would remove the wait, at the cost of a round trip for every write. So would members that pass the leader's last entries
+to each other, in its term, so that a barrier can infer their commit. Reads of a key that is written during the loss thus still take up to about 1.5 s.
+
+**Tests.** `TestWrittenKeyIsReadDuringTheLossOfItsLeadersZone` and `TestDistantReaderGetsAWrittenKeyDuringTheLossOfItsLeadersZone`.

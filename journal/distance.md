@@ -107,7 +107,7 @@ The Bayesian attacker of [the earlier measurements](probing.md), with one search
 | 1 | 9–17 | 3–9 | 11 to 20 s | 1–5 |
 
 The last column is for the same attacker, whose model no longer fits. With a threshold of a third of the members instead of a quarter, it found up to 13, and 16 with probes that lose half of the packets.
-[Probes that lose few packets](bug-probing-across-sites.md) evade the rule.
+Probes that lose few packets evaded the rule, so [barriers later replaced the pings](probing-across-sites.md).
 
 A6 holds at full scale down to a mean group life of 40 s (calculated). In 10 simulated minutes at 256 nodes, it was:
 

@@ -398,3 +398,10 @@ The others are as strict. On 9 real nodes, the disks grew linearly under overwri
 | Test | Change | Reason |
 |---|---|---|
 | `TestTokensOfALostClusterNeedTheLaterRevocations`, `TestTokenRecordHasEveryField` | The first also expects `provisional` in the imported token. The second exempts that field. | [The importing cluster sets it.](bug-final-import-keeps-revoked-token.md) |
+
+## Probing across sites, unreviewed
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestProbingByLossStaysBelowAMajorityAcrossSites` | It is a case of `TestGroupAcrossSitesRotatesBeforeProbingFindsAMajority`, with the same attacker and seed. | [The bug is fixed.](bug-probing-across-sites.md) |
+| `TestDistantReaderGetsAWrittenKeyDuringTheLossOfItsLeadersZone` | It asserts the same limit on the same seeds, and is no expected failure. | [The bug is fixed.](bug-reads-wait-for-distant-election.md) |

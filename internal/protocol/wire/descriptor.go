@@ -50,7 +50,7 @@ type Descriptor struct {
 	ProbedEpochCount uint8
 }
 
-// AllowsNearMembers reports that each site may have a member of its own for a slot.
+// AllowsNearMembers reports that each site may have a member of its own for a slot, and that the nearest majority ends a barrier.
 func (d *Descriptor) AllowsNearMembers() bool { return d.ProbedEpochCount == 0 }
 
 // GetFormat returns the format of the group's commands and state. That of a successor is never older.
