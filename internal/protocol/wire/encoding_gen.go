@@ -9549,8 +9549,8 @@ func (z QueueBounds) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RaftMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -9592,6 +9592,10 @@ func (z *RaftMessage) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Applied")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LossyMembers)))
+	for za0003 := range z.LossyMembers {
+		o = msgp.AppendUint8(o, z.LossyMembers[za0003])
+	}
 	return
 }
 
@@ -9603,8 +9607,8 @@ func (z *RaftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -9738,6 +9742,24 @@ func (z *RaftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Applied")
 		return
 	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LossyMembers")
+		return
+	}
+	if cap(z.LossyMembers) >= int(zb0007) {
+		z.LossyMembers = (z.LossyMembers)[:zb0007]
+	} else {
+		z.LossyMembers = make([]uint8, zb0007)
+	}
+	for za0003 := range z.LossyMembers {
+		z.LossyMembers[za0003], bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LossyMembers", za0003)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -9753,7 +9775,7 @@ func (z *RaftMessage) Msgsize() (s int) {
 	} else {
 		s += z.Snapshot.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.FenceSet) * (msgp.Uint64Size)) + msgp.Int64Size + z.Applied.Msgsize()
+	s += msgp.ArrayHeaderSize + (len(z.FenceSet) * (msgp.Uint64Size)) + msgp.Int64Size + z.Applied.Msgsize() + msgp.ArrayHeaderSize + (len(z.LossyMembers) * (msgp.Uint8Size))
 	return
 }
 
