@@ -120,7 +120,9 @@ func (s *simulation) runTrial(attacker strategy, trialTime time.Duration) {
 	}
 	if observeHedge := observeLatency; s.trialDelay > 0 {
 		// A delayed member of the slot adds the delay four times, and delayed replies to its barrier add it twice.
-		observeLatency = func(latency time.Duration) { observeHedge(latency * 7 * time.Millisecond / s.trialDelay) }
+		observeLatency = func(latency time.Duration) {
+			observeHedge(time.Duration(float64(latency) / float64(s.trialDelay) * float64(barrierHedgeThreshold/2)))
+		}
 	}
 	interval, drawCoordinator := ReadInterval, func() wire.NodeID { return DrawCoordinator(s.config.NodeCount, blocked, s.random) }
 	if trialTime < SlotDuration {
