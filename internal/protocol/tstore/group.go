@@ -71,7 +71,7 @@ func newGroup(s *Store, log *raftLog) *group {
 	g.election = election{membership: m, log: log, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, installer: &g.installer, prober: &g.prober}
 	g.leader = leader{membership: m, log: log, raft: &g.raft}
 	g.zones = zoneLayout{membership: m, leader: &g.leader}
-	g.zoneProber = zoneProber{membership: m, raft: &g.raft, zones: &g.zones, onBetterLeader: g.stepDownIfIsolated}
+	g.zoneProber = zoneProber{membership: m, raft: &g.raft, zones: &g.zones, onCandidate: g.rotation.startIfDue, onBetterLeader: g.stepDownIfIsolated}
 	g.proposers = proposerTable{membership: m, sentResults: s.sentResults}
 	g.confirmer = zoneConfirmer{
 		membership: m, log: log, raft: &g.raft, machine: &g.machine, divergence: &g.divergence, recovery: &g.recovery,

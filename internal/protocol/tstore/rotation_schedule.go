@@ -80,9 +80,10 @@ func (s *rotationSchedule) isDue() bool {
 	return s.isScheduled()
 }
 
-// canRebalance reports that a successor may be more even than this group.
+// canRebalance reports that a successor may be more even than this group. A group that was drawn without one of two zones
+// refuses writes until then.
 func (s *rotationSchedule) canRebalance() bool {
-	return s.zoneProber.hasCandidate() && !s.zoneProber.canEndIsolation()
+	return s.zoneProber.hasCandidate() && s.zones.getShortfall() > 0
 }
 
 // isScheduled reports that the epoch has ended, or that an administrator has requested a rotation.

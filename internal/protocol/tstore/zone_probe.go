@@ -18,6 +18,8 @@ type zoneProber struct {
 	zones *zoneLayout
 	// onBetterLeader runs when another member has reached a node outside the isolated zone, and this leader has not.
 	onBetterLeader func()
+	// onCandidate runs when this member leads, and has reached such a node for the first time since candidateExpiry.
+	onCandidate func()
 
 	probe *rpc.Race
 	// candidateExpiry is in the future while such a node is known to accept a membership.
@@ -45,9 +47,7 @@ func (p *zoneProber) probeOtherZones() {
 	var respondingNodes []wire.NodeID
 	race := p.startZoneProbe(nodes, true, func(node wire.NodeID, body wire.Value) {
 		respondingNodes = append(respondingNodes, node)
-		if _, isAccepted := body.(*wire.ProbeReply); isAccepted {
-			p.candidateExpiry = p.endpoint.Clock.Now() + missingTimeout
-		}
+		p.recordProbeReply(node, body)
 	})
 	p.probe = race
 	if len(p.nodes) == 1 {
@@ -80,11 +80,17 @@ func (p *zoneProber) probeUnfilledZones() {
 	nodes := p.drawZoneCandidates(func(node wire.NodeID) bool {
 		return slices.Contains(p.nodes, node) || !slices.Contains(zones, roster.GetZone(node))
 	})
-	p.probe = p.startZoneProbe(nodes, false, func(_ wire.NodeID, body wire.Value) {
-		if _, isAccepted := body.(*wire.ProbeReply); isAccepted {
-			p.candidateExpiry = p.endpoint.Clock.Now() + missingTimeout
-		}
-	})
+	p.probe = p.startZoneProbe(nodes, false, p.recordProbeReply)
+}
+
+func (p *zoneProber) recordProbeReply(_ wire.NodeID, body wire.Value) {
+	if _, isAccepted := body.(*wire.ProbeReply); !isAccepted {
+		return
+	}
+	isFirst := !p.hasCandidate()
+	if p.candidateExpiry = p.endpoint.Clock.Now() + missingTimeout; isFirst && p.raft.isLeader() {
+		p.onCandidate()
+	}
 }
 
 // drawZoneCandidates returns up to zoneProbeCount random active nodes for which isExcluded is false.
