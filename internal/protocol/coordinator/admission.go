@@ -14,6 +14,7 @@ const (
 	// its clients elsewhere at once, and does not multiply their requests by hedges.
 	maxImpairedCount = 4
 	// reductionDuration is how long a window stays reduced after a request that took its class's overloadLatency.
+	// A rotation ends that, because the successor has none of the backlog.
 	reductionDuration = 4 * time.Second
 )
 
@@ -49,6 +50,7 @@ func (c requestClass) getTargetLatency(baseRoundTrip time.Duration) time.Duratio
 type admission struct {
 	requestClass
 	endpoint     *rpc.Endpoint
+	getEpoch     func(wire.ShardID) wire.Epoch
 	windows      []window
 	runningCount int
 }
@@ -57,7 +59,9 @@ type window struct {
 	successes      hedging.Rate
 	successLatency hedging.Latency
 	runningCount   int
-	reducedUntil   time.Duration
+	// epoch is that of the shard at the last admission. reducedUntil applies to it.
+	epoch        wire.Epoch
+	reducedUntil time.Duration
 }
 
 // slot is an admitted request.
@@ -65,17 +69,21 @@ type slot struct {
 	admission  *admission
 	window     *window
 	admittedAt time.Duration
+	epoch      wire.Epoch
 	// objectWaitTime is the time spent in lookups and puts. Blocked holders prolong it without any overload of the shard.
 	objectWaitTime time.Duration
 }
 
-func newAdmission(endpoint *rpc.Endpoint, shardCount int, class requestClass) *admission {
+func newAdmission(endpoint *rpc.Endpoint, shardCount int, getEpoch func(wire.ShardID) wire.Epoch, class requestClass) *admission {
 	empty := window{successes: hedging.Rate{Window: class.localLatency}, successLatency: hedging.Latency{Maximum: WriteTimeout}}
-	return &admission{requestClass: class, endpoint: endpoint, windows: slices.Repeat([]window{empty}, shardCount+1)}
+	return &admission{requestClass: class, endpoint: endpoint, getEpoch: getEpoch, windows: slices.Repeat([]window{empty}, shardCount+1)}
 }
 
 func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool) {
 	now, w := a.endpoint.Clock.Now(), &a.windows[shard]
+	if epoch := a.getEpoch(shard); epoch != w.epoch {
+		w.epoch, w.reducedUntil = epoch, 0
+	}
 	isImpaired := a.runningCount >= maxImpairedCount && a.endpoint.IsImpaired()
 	if isImpaired {
 		a.endpoint.Counters.ImpairedRefusals++
@@ -86,7 +94,7 @@ func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool)
 	}
 	w.runningCount++
 	a.runningCount++
-	return slot{admission: a, window: w, admittedAt: now}, true
+	return slot{admission: a, window: w, admittedAt: now, epoch: w.epoch}, true
 }
 
 func (a *admission) isWindowFull(w *window, now time.Duration) bool {
@@ -107,7 +115,7 @@ func (s slot) releaseSlot(isSuccess bool) {
 		w.successes.Add(now, 1)
 		w.successLatency.Observe(now - s.admittedAt)
 	}
-	if limit := s.admission.overloadLatency; limit > 0 && now-s.admittedAt-s.objectWaitTime >= limit {
+	if limit := s.admission.overloadLatency; limit > 0 && s.epoch == w.epoch && now-s.admittedAt-s.objectWaitTime >= limit {
 		w.reducedUntil = now + reductionDuration
 	}
 	w.runningCount--

@@ -43,7 +43,7 @@ func TestWindowAppliesOnlyToASlowShardDuringCongestion(t *testing.T) {
 			}
 			delay := (test.roundTrip + test.queueDelay) / 2
 			c.Network.Conditions.Latency = simenv.Latency{Min: delay, Max: delay}
-			limit := newAdmission(c.endpoints[0], 2, test.class)
+			limit := newAdmission(c.endpoints[0], 2, getFixedEpoch, test.class)
 			slow, fast := c.startRequests(limit, 1, test.latency, !test.isFailure), c.startRequests(limit, 2, 5*time.Millisecond, true)
 			if c.RunFor(10 * time.Second); slow.refused > 0 != test.isRefusalExpected || fast.refused != 0 {
 				t.Errorf("the slow shard had %+v, and the fast one %+v", slow, fast)
@@ -56,7 +56,7 @@ func TestSlowWriteReducesOnlyItsShardsWindowInALargeCluster(t *testing.T) {
 	const offeredCount = 10
 	for nodeCount, expectedCount := range map[int]int{minSheddingNodeCount - 1: offeredCount, minSheddingNodeCount: 1} {
 		c := newTestCluster(t, nodeCount)
-		limit := newAdmission(c.endpoints[0], 2, smallWriteClass)
+		limit := newAdmission(c.endpoints[0], 2, getFixedEpoch, smallWriteClass)
 		countFreeSlots := func(shard wire.ShardID) (count int) {
 			for range offeredCount {
 				if acquired, isAdmitted := limit.tryAcquireSlot(shard); isAdmitted {
@@ -77,3 +77,5 @@ func TestSlowWriteReducesOnlyItsShardsWindowInALargeCluster(t *testing.T) {
 		}
 	}
 }
+
+func getFixedEpoch(wire.ShardID) wire.Epoch { return 1 }

@@ -54,11 +54,12 @@ type Coordinator struct {
 
 // New returns the coordinator of a node.
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, store *tstore.Store, readServer *readserver.Server, groups *groupclient.Client, config Config) *Coordinator {
+	getEpoch := func(shard wire.ShardID) wire.Epoch { return shards.GetDescriptor(shard).Group.Epoch }
 	c := &Coordinator{
 		endpoint: endpoint, directory: shards, objects: objects, store: store, readServer: readServer, groups: groups, config: config,
-		reads:       newAdmission(endpoint, shards.GetShardCount(), readClass),
-		smallWrites: newAdmission(endpoint, shards.GetShardCount(), smallWriteClass),
-		largeWrites: newAdmission(endpoint, shards.GetShardCount(), largeWriteClass),
+		reads:       newAdmission(endpoint, shards.GetShardCount(), getEpoch, readClass),
+		smallWrites: newAdmission(endpoint, shards.GetShardCount(), getEpoch, smallWriteClass),
+		largeWrites: newAdmission(endpoint, shards.GetShardCount(), getEpoch, largeWriteClass),
 		slowReads:   slowReadLog{endpoint: endpoint},
 		budgets:     newForwardingBudgets(endpoint, func() int { return len(shards.Catalog.Roster.Order) }),
 	}
