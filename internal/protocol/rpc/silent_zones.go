@@ -81,11 +81,3 @@ func (e *Endpoint) isInSilentZone(peer wire.NodeID, now time.Duration) bool {
 	zone := e.detector.silentZones.findZone(peer)
 	return zone != nil && len(zone.askedPeers) == silentPeerCount && now >= max(zone.dueAt, e.health.impairedUntil)
 }
-
-// GetZoneSilence returns the time for which IsInSilentZone has held for peer.
-func (e *Endpoint) GetZoneSilence(peer wire.NodeID) time.Duration {
-	if !e.IsInSilentZone(peer) {
-		return 0
-	}
-	return e.Clock.Now() - e.detector.silentZones.findZone(peer).dueAt
-}

@@ -21,7 +21,6 @@ const (
 // memberDraw probes nodes in a fresh random order, and selects the members of a new group from those that answer in
 // that same order. So a fast reply is no advantage, and nothing that an insider knew predicts the result.
 type memberDraw struct {
-	endpoint  *rpc.Endpoint
 	directory *directory.Directory
 	roster    *directory.Roster
 	selection placement.Selection
@@ -48,7 +47,7 @@ func newMemberDraw(endpoint *rpc.Endpoint, shards *directory.Directory, minSize 
 	}
 	placement.InterleaveZones(nodes, selection.Turns, roster.GetZone)
 	roster.Zones.PrioritizeOtherZones(nodes, roster.GroupSize*3/2, roster.GetZone, shards.Catalog.IsStopReserved)
-	d := &memberDraw{endpoint: endpoint, directory: shards, roster: roster, selection: selection, probe: probe, minSize: minSize, done: done, nodes: nodes}
+	d := &memberDraw{directory: shards, roster: roster, selection: selection, probe: probe, minSize: minSize, done: done, nodes: nodes}
 	// The race allows for each distance once. Most probes are first contacts, which need a handshake too.
 	d.race = rpc.Race{
 		Class: wire.ClassMaintenance, Delay: 4*endpoint.RoundTrip.Excess.GetTimeout() + endpoint.RoundTrip.GetTypicalDistance(), Deadline: endpoint.Clock.Now() + statetransfer.PrecopyTimeout,
@@ -59,7 +58,7 @@ func newMemberDraw(endpoint *rpc.Endpoint, shards *directory.Directory, minSize 
 
 func (d *memberDraw) runRound(round int) {
 	if round > 0 {
-		d.finishIfEnough(round == probeRoundCount || round > 1 && d.lacksOnlySilentZones())
+		d.finishIfEnough(round == probeRoundCount)
 	}
 	d.replies = append(d.replies, make([]*wire.ProbeReply, min(d.roster.GroupSize*3/2, len(d.nodes)-len(d.replies)))...)
 	for index, node := range d.nodes[:len(d.replies)] {
@@ -76,17 +75,6 @@ func (d *memberDraw) runRound(round int) {
 			}
 		})
 	}
-}
-
-// lacksOnlySilentZones reports that a zone is lost, and that the other zones have supplied enough nodes for a group.
-func (d *memberDraw) lacksOnlySilentZones() bool {
-	readyCount := 0
-	for _, reply := range d.replies {
-		if reply != nil && !reply.IsBusy {
-			readyCount++
-		}
-	}
-	return readyCount >= d.roster.GroupSize && len(d.exclusiveZones) == 0 && slices.ContainsFunc(d.nodes[:len(d.replies)], d.endpoint.IsInSilentZone)
 }
 
 func (d *memberDraw) finishIfEnough(isLastRound bool) {

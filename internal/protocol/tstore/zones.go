@@ -72,18 +72,14 @@ func (z *zoneLayout) findExclusiveZone(predicate func(member int) bool) (zone st
 // hasLostZone reports that all members of a zone with over 1/lostZoneDivisor of them are missing. This member must lead.
 func (z *zoneLayout) hasLostZone() bool {
 	z.updateFromRoster()
-	// A new leader has not waited for its members yet, but its node may have.
-	isMissing := func(member int) bool {
-		return z.leader.isMissing(member) || !z.leader.hasAnswered(member) && z.endpoint.GetZoneSilence(z.nodes[member]) > missingTimeout
-	}
 	for member, zone := range z.memberZones {
-		if !isMissing(member) {
+		if !z.leader.isMissing(member) {
 			continue
 		}
 		zoneSize, missingCount := 0, 0
 		for other, otherZone := range z.memberZones {
 			if otherZone == zone {
-				if zoneSize++; isMissing(other) {
+				if zoneSize++; z.leader.isMissing(other) {
 					missingCount++
 				}
 			}
