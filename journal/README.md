@@ -488,7 +488,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A final token import kept a token that an earlier import had revived | fixed | [final-import-keeps-revoked-token](bug-final-import-keeps-revoked-token.md) |
 | A Raft message of a negative type made a node panic | fixed | [negative-raft-type](bug-negative-raft-type.md) |
 | After the loss of a distant zone, reads of its last writes wait for an election | fixed | [reads-wait-for-distant-election](bug-reads-wait-for-distant-election.md) |
-| Writes are slow for seconds after one of two zones returns | open | [slow-writes-after-second-zone-returns](bug-slow-writes-after-second-zone-returns.md) |
+| Writes are slow for seconds after one of two zones returns | fixed | [slow-writes-after-second-zone-returns](bug-slow-writes-after-second-zone-returns.md) |
 | One client, or the onset of congestion, stops the first reads of all followers of a node | fixed | [watch-read-budget-debt](bug-watch-read-budget-debt.md) |
 | Slow followers of one address end the fast followers of another | fixed | [watch-event-payer](bug-watch-event-payer.md) |
 | One slow probe keeps a client in a far zone | fixed | [one-probe-hides-near-zone](bug-one-probe-hides-near-zone.md) |

@@ -404,4 +404,5 @@ The others are as strict. On 9 real nodes, the disks grew linearly under overwri
 | Test | Change | Reason |
 |---|---|---|
 | `TestProbingByLossStaysBelowAMajorityAcrossSites` | It is a case of `TestGroupAcrossSitesRotatesBeforeProbingFindsAMajority`, with the same attacker and seed. | [The bug is fixed.](bug-probing-across-sites.md) |
+| `TestWritesResumeSoonAfterTheReturnOfOneOfTwoZones` | It asserts the same on its seed and two more, and is no expected failure. | [The bug is fixed.](bug-slow-writes-after-second-zone-returns.md) |
 | `TestDistantReaderGetsAWrittenKeyDuringTheLossOfItsLeadersZone` | It asserts the same limit on the same seeds, and is no expected failure. | [The bug is fixed.](bug-reads-wait-for-distant-election.md) |
