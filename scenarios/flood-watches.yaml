@@ -5,8 +5,8 @@ duration: 60s
 
 keys:
   count: 100000
-  # A sweep of every key would add a third to the reads during the attack only, which A8 would count as the flood's.
-  sweep_count: 2000
+  # A8 counts the sweep as the flood's. This one adds 5% to the reads, as in the other floods. Every key would add 35%.
+  sweep_count: 15000
 
 workload:
   reads_per_node: 36.72
