@@ -406,3 +406,12 @@ The others are as strict. On 9 real nodes, the disks grew linearly under overwri
 | `TestProbingByLossStaysBelowAMajorityAcrossSites` | It is a case of `TestGroupAcrossSitesRotatesBeforeProbingFindsAMajority`, with the same attacker and seed. | [The bug is fixed.](bug-probing-across-sites.md) |
 | `TestWritesResumeSoonAfterTheReturnOfOneOfTwoZones` | It asserts the same on its seed and two more, and is no expected failure. | [The bug is fixed.](bug-slow-writes-after-second-zone-returns.md) |
 | `TestDistantReaderGetsAWrittenKeyDuringTheLossOfItsLeadersZone` | It asserts the same limit on the same seeds, and is no expected failure. | [The bug is fixed.](bug-reads-wait-for-distant-election.md) |
+
+## Watches
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `flood-watches.yaml` got a sweep of 2,000 of its 100,000 keys after it failed A8 with 1.65 | The old test was wrong, and the replacement **more lenient** than the other floods | The full sweep alone gives an A8 of 1.31. The other floods' sweeps add 5% to the reads, and this one added 0.7%. It now has 15,000 keys, which adds 5%, and passes with 1.18. That size is unreviewed, and A1 still covers only a sample of the cold keys. |
+| `TestFloodOfWatchesStaysAtItsNodes` has 20 nodes instead of 40, and `TestFollowersUnderAttack` no popular writes | Lighter workloads, with the same limits | Both pass with their old values too. |
+| The Go and JavaScript tests of blocked nodes allow 0.1 and 0.2 s more | As strict (read) | Their nodes now accept and then end the stream, which takes longer. The limit is still within the 10 s of W3. |
+| The checkers of W1 to W3 | They can fail | With bugs planted in the nodes, the harness reported a changed value (W1), an omitted change (W2) and reads delayed by 1.1 s (W3: 72%, against 96% in the same faults without the bug). The simulator's tests failed for 10 of 11 such bugs. The other ignored a position's generation, which only `TestCompleteListHasEveryFollowedChange` notices. |

@@ -59,11 +59,14 @@ All have 128 nodes on an idle 32-core machine, and no violation of W1 or W2.
 | `bedf379b` | `flood-watches`, 1 | 99.79%, no miss, A3 2.86, but A8 1.65 |
 | `d63934bd` | `followers`, 1 and 3 | Passed, as in [the figures](../docs/performance.md#followers) |
 | `d63934bd` | `followers-reconnecting`, 2 | A1 and A3 held, and W3 did not: 97.9% |
+| After `544752c4` | `flood-watches`, 1, with a sweep of 15,000 keys | Passed: 99.82%, no miss, A3 3.16, A8 1.18 |
+| After `544752c4` | The same with a sweep of every key, and almost no flood | A8 1.31 |
+| After `544752c4` | `followers-reconnecting`, 2 | No result within 280 s. The host withheld over a third of the machine's processor time. |
 
 The invalid runs were the harness's fault: its followers took about 9 cores, a third of that in Go's scheduler. One processor for each process, fewer samples and a slower
 status timer together took 7,840 followers from 1.06 to 0.40 cores. They were not measured apart.
 
-The A8 of 1.65 was mostly the sweep, which added 1,700 reads a second during the attack only. With a sweep of 2,000 keys, one run on 40 nodes gave 1.14. That was not repeated on 128.
+About half of the excess in the A8 of 1.65 was the sweep, which added 1,700 reads a second during the attack only: without a flood it gives 1.31. The flood with that sweep has not been repeated.
 
 In the reconnecting run, 31,000 reconnections took 82,000 attempts. On 40 nodes each took 1.13, and its first event came after 0.2 s. So the probable cause is that 31,000 connections in one second
 slow the one machine, until first events take longer than the 0.5 s between attempts. The delay of 1 s above answers that, and [a node's read budget](bug-watch-read-budget-debt.md) may have added to it. Neither fix has been measured in this scenario.
