@@ -84,6 +84,25 @@ The client made those stalls worse: a generator's dials rose from 2,000 to 25,00
 A read of an unreachable key made 16 attempts, and now makes 9, because a node's error after its whole timeout narrows the last round. **No run has measured these three rules alone.**
 One racer instead of three for a client with history made `step-1s` miss on 3 of 6 seeds, and two racers on 1 of 8.
 
+## Why generators lag
+
+A second run, at `89f5c53d` with a flood, gave each generator eight cores, of which it used one. 10 of 38 lagged all the same. These are all generators' steps of 5 s under load, by the share that the host took:
+
+| Steal | Steps | With over 20 reads that started 50 ms late |
+|---|---|---|
+| Under 10% | 841 | 1 |
+| 10 to 30% | 580 | 3 |
+| 30 to 50% | 199 | 30 |
+| Over 50% | 52 | 31 |
+
+So the host causes the lag, and neither garbage collection nor the generator's own work, which every step has. The measurement before the run agrees: with bare threads and no network,
+43 of 254 machines woke over 50 ms late at p99.9. It predicts little, since only 3 of the 10 late generators were among them. The counters do not tell a pause of the whole machine from one of single processors.
+
+Nothing in the harness was changed for that. Moving a late generator's reads to another, or leaving out its late steps, would change the rule. A valid run needs generators with dedicated cores.
+
+The client and the pool still turn a long stall into misses. In the steps with over 20,000 dials, a read made 1.4 of them: 27% to a new node, 26% by the shared pool, 22% as racers, and 17% because the app's connection was busy.
+The pool's part is the harness's own. Dials in progress count toward its budget, so it closes idle connections just when they are needed. Three generators also ran out of descriptors, so a larger budget needs a higher limit than 20,000.
+
 ## Ten times the capacity: no gain
 
 64 nodes on 2 cores got ten times their capacity of 3,900 to 4,700 reads a second for 10 s, with a tenth blocked. Both policies ran on the nodes of `a0c4978e`, alternately. Valid runs are bold.
