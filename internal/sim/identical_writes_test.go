@@ -68,8 +68,20 @@ func TestRequestWhoseDerivedIDIsTakenIsDecidedUnderAnother(t *testing.T) {
 		request, proposals, second := first.Request, f.holdProposals(via), new(future[api.WriteResult])
 		request.ID = wire.WriteID{}
 		sim.StartCall(f.Cluster, via, func(operations api.Operations, done func(api.WriteResult, error)) { operations.Write(request, done) }, second.complete)
-		first.Request.ID = f.waitForCommand(proposals).Body.(*wire.Write).ID
-		current := f.saveVia(f.getLeader(), first)
+		held, otherNode := f.waitForCommand(proposals).Body.(*wire.Write), f.getNonMembers()[1]
+		first.Request.ID = held.ID
+		// The first request also needs the fingerprint of a derived ID: the same token, and other random bits.
+		editedProposals := dropMessages(f, func(sent message, proposal *wire.ProposeRequest) bool {
+			write, isWrite := proposal.Command.Body.(*wire.Write)
+			if !isWrite || sent.from != otherNode {
+				return false
+			}
+			write.Fingerprint = held.Fingerprint ^ 1
+			f.deliver(sent)
+			return true
+		})
+		current := f.saveVia(otherNode, first)
+		f.removeRules(editedProposals)
 		if isOverwritten {
 			current = f.saveVia(f.getLeader(), f.NewPut(0, objectSize))
 		}
