@@ -179,3 +179,25 @@ That run had no flood, and a quarter of the data. Two questions remain before th
 4. With 200 million keys and the change feed, do the start, the memory and A6 keep their limits?
 
 A minute of each attack answers them. The generators get eight cores, to see whether a larger share of their hosts keeps them on schedule.
+
+### `89f5c53d`: no miss at a generator on schedule, and invalid
+
+4,096 nodes and 200 million keys at the full rates, seed 612, with 38 eight-core generators and 18 flood machines. 409 nodes were blocked for 55 s and then flooded for 75 s, while 2% crashed and one machine's nodes were killed.
+It used 340 core-hours. The hosts took 9.0% of the median machine. Ten generators lagged by over 50 ms, one by 2.6 s, so this run is invalid too.
+
+| | Result |
+|---|---|
+| Safety | No violation in 36.7 million operations. The final read reached 744,816 keys in its 10 s. |
+| At the 28 generators on schedule | **0 of 24.1 million reads missed.** |
+| At the others | 118,037 missed: 29 at one, the rest at four whose hosts stalled them repeatedly. Five missed none. |
+| Median read; median write | 43 ms; 106 ms |
+| A3; A4; A5; A6; A7; A8 | 2.48; 99.996%; 1.07; 248 KB/s; 7.5 s; 1.37 |
+| Datagrams sent for a read, before and during the attack | 12.4; 13.4 |
+| Memory | 245.5 MiB resident. The logged live heaps were 102 to 119 MiB. |
+| Slowest start of a machine's nodes | 24.3 s, and 15.4 s at the next |
+| Intact disks that refilled | None in the machines' logs |
+
+- In the first run, all but one of the 184 misses were explicit errors for 11 keys from before the cutoff, whose copies the attacker had all blocked. This run's attacker blocked all copies of 1,206 keys, and no such read failed at those generators.
+- **Wrong guess: that larger generators stay on schedule.** Ten of 38 lagged, against nine with six cores.
+- **A measurement does not find good machines.** In the first run, a machine's steal before the run had a correlation of 0.07 with that during the attack. Its steal in the first 40 s of the load had 0.66, but the best 38 by that figure still had up to 50% in some 5 s.
+- So with a quarter of the generators stalling in four minutes, a valid run of 13 minutes is unlikely on these hosts.

@@ -98,3 +98,11 @@ Every run passed all seven steps and the safety gates. Each had about a million 
 The first four failed seconds after a job with 100 processes had started on the same cores, in two independent clusters at once. The reads then waited in the queues of all nodes, in all shards, and the nodes' timers were up to ten times as late as usual.
 So a shortage of CPU is the likely cause, and the two repeated seeds support that. It is not proven: the failures of `upgrade-kills` with seeds 1 and 3 also began within 3 s of a stop, and the last two runs still had a warm p99.9 of 1,409 and 856 ms in their worst 5 s.
 The harness counted four of the failed runs as valid, because the generator has a higher priority than the nodes.
+
+`00cef84a`, whose nodes no longer amplify a congestion, then ran `upgrade-kills` three times on the same busy machine, in a cgroup with about 100 times the others' CPU weight. All were valid, and passed.
+
+| Seed | Missed reads | Warm p99.9 in the worst 5 s | A3 |
+|---|---|---|---|
+| 621 | 0 of 1,118,378 | 212 ms | 1.90 |
+| 622 | 0 of 1,172,389 | 506 ms | 1.92 |
+| 623 | 0 of 1,175,741 | 211 ms | 1.88 |
