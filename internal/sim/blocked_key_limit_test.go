@@ -102,20 +102,38 @@ func checkReadSlotsWithBlockedKey(t *testing.T, maxBatchLatency time.Duration) e
 }
 
 func TestSlowAnswersAndRefusalsOnAllNodesSignalAClusterOverload(t *testing.T) {
+	if signaledShare, _ := measureSlowCluster(t, 350*time.Millisecond); signaledShare <= 0.5 {
+		t.Errorf("a share of %.2f of the nodes signaled an overload, expected most", signaledShare)
+	}
+}
+
+func TestSlowClusterWithinTheTargetLatencyAnswersMostReads(t *testing.T) {
+	if signaledShare, answeredShare := measureSlowCluster(t, 100*time.Millisecond); signaledShare > 0 || answeredShare < 0.75 {
+		t.Errorf("the shares of signaling nodes and answered reads are %.2f and %.2f, expected 0 and at least 0.75", signaledShare, answeredShare)
+	}
+}
+
+// measureSlowCluster sends each node 300 reads a second. signaledShare counts the nodes that signal a cluster overload.
+func measureSlowCluster(t *testing.T, maxBatchLatency time.Duration) (signaledShare, answeredShare float64) {
 	config := newConfig()
 	config.NodeCount = 40
 	f := startFixture(t, config)
 	f.save(f.NewPut(0, inlineSize))
 	for _, node := range f.ListNodes() {
-		f.GetMachine(node).BatchLatency = simenv.Latency{Min: time.Millisecond, Max: 350 * time.Millisecond}
+		f.GetMachine(node).BatchLatency = simenv.Latency{Min: time.Millisecond, Max: maxBatchLatency}
 	}
 	f.RunFor(4 * time.Second)
-	hasSignaled := map[wire.NodeID]bool{}
+	hasSignaled, readCount, answerCount := map[wire.NodeID]bool{}, 0, 0
 	for range 300 {
 		for _, node := range f.ListNodes() {
 			f.GetMachine(node).Submit(func() {
 				for range 3 {
-					f.GetNode(node).Read(api.ReadRequest{Key: sim.GetKeyName(0)}, func(api.ReadResult, error) {})
+					readCount++
+					f.GetNode(node).Read(api.ReadRequest{Key: sim.GetKeyName(0)}, func(_ api.ReadResult, err error) {
+						if err == nil {
+							answerCount++
+						}
+					})
 				}
 				if f.GetNode(node).CheckClusterOverload(0) {
 					hasSignaled[node] = true
@@ -125,5 +143,5 @@ func TestSlowAnswersAndRefusalsOnAllNodesSignalAClusterOverload(t *testing.T) {
 		f.RunFor(10 * time.Millisecond)
 	}
 	f.RunFor(2 * time.Second)
-	f.require(len(hasSignaled) > config.NodeCount/2, "%d of %d nodes signaled an overload, expected most", len(hasSignaled), config.NodeCount)
+	return float64(len(hasSignaled)) / float64(config.NodeCount), float64(answerCount) / float64(readCount)
 }

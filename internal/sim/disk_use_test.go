@@ -22,34 +22,43 @@ func (f *fixture) measureDiskUse() (byteCount int) {
 // Clients overwrite and delete without end, and a tenth of the deletion notices are lost. The mean disk
 // use in the last third of the run must not exceed that in the middle third by more than a quarter.
 func TestDiskUseLevelsOff(t *testing.T) {
-	const liveKeyCount, stepCount = 40, 1200
-	for name, getKeys := range map[string]func(step history.KeyIndex) (put, deleted history.KeyIndex){
+	const liveKeyCount = 40
+	for name, getKeys := range map[string]keySchedule{
 		"fixed keys": func(step history.KeyIndex) (history.KeyIndex, history.KeyIndex) {
 			return step % liveKeyCount, step * 7 % (3 * liveKeyCount)
 		},
 		"moving key range": func(step history.KeyIndex) (history.KeyIndex, history.KeyIndex) { return step + liveKeyCount, step },
 	} {
-		t.Run(name, func(t *testing.T) {
-			// The change feed keeps everything for its retention, which must be short against a third of the run.
-			config := newMaintenanceConfig()
-			config.Settings.FeedRetention, config.Tuning.SkipsValueRetention, config.Tuning.SegmentSize = 10*time.Second, false, 4<<10
-			f := startFixture(t, config)
-			f.SetLayoutFrozen(false)
-			lost := dropMessages(f, func(message, *wire.DeleteNotice) bool { return f.Random.IntN(10) == 0 })
-			var byteSums, pageSums [3]int
-			for step := range history.KeyIndex(3 * stepCount) {
-				put, deleted := getKeys(step)
-				f.save(f.NewPut(put, objectSize))
-				f.save(f.NewDelete(deleted))
-				f.RunFor(50 * time.Millisecond)
-				if third := step / stepCount; step%40 == 0 {
-					byteSums[third] += f.measureDiskUse()
-					pageSums[third] += f.getStatus().PageCount
-				}
-			}
-			t.Logf("sums of sampled bytes = %v, of sampled page counts = %v, lost notices = %d", byteSums, pageSums, len(lost.messages))
-			f.require(len(lost.messages) > 0 && f.GetCounters().Flushes > 0, "no notice was lost, or no page was flushed")
-			f.require(byteSums[2] <= byteSums[1]*5/4 && pageSums[2] <= pageSums[1]*5/4, "disk use or the page table grows")
-		})
+		// The change feed keeps everything for its retention, which must be short against a third of the run. The watermark
+		// slows the growth of a leak to below a quarter, so each case also limits the bytes, at 1.2 times those without one.
+		t.Run(name, func(t *testing.T) { checkDiskUse(t, getKeys, time.Second, true, 220_000) })
+		t.Run(name+" with retained values", func(t *testing.T) { checkDiskUse(t, getKeys, 10*time.Second, false, 435_000) })
 	}
+}
+
+type keySchedule func(step history.KeyIndex) (put, deleted history.KeyIndex)
+
+func checkDiskUse(t *testing.T, getKeys keySchedule, feedRetention time.Duration, skipsValueRetention bool, maxMeanByteCount int) {
+	const stepCount, stepsPerSample = 1200, 40
+	config := newMaintenanceConfig()
+	config.Settings.FeedRetention, config.Tuning.SkipsValueRetention, config.Tuning.SegmentSize = feedRetention, skipsValueRetention, 4<<10
+	f := startFixture(t, config)
+	f.SetLayoutFrozen(false)
+	lost := dropMessages(f, func(message, *wire.DeleteNotice) bool { return f.Random.IntN(10) == 0 })
+	var byteSums, pageSums [3]int
+	for step := range history.KeyIndex(3 * stepCount) {
+		put, deleted := getKeys(step)
+		f.save(f.NewPut(put, objectSize))
+		f.save(f.NewDelete(deleted))
+		f.RunFor(50 * time.Millisecond)
+		if third := step / stepCount; step%stepsPerSample == 0 {
+			byteSums[third] += f.measureDiskUse()
+			pageSums[third] += f.getStatus().PageCount
+		}
+	}
+	t.Logf("sums of sampled bytes = %v, of sampled page counts = %v, lost notices = %d", byteSums, pageSums, len(lost.messages))
+	f.require(len(lost.messages) > 0 && f.GetCounters().Flushes > 0, "no notice was lost, or no page was flushed")
+	f.require(byteSums[2] <= byteSums[1]*5/4 && pageSums[2] <= pageSums[1]*5/4, "disk use or the page table grows")
+	meanByteCount := byteSums[2] * stepsPerSample / stepCount
+	f.require(meanByteCount <= maxMeanByteCount, "the mean disk use in the last third is %d bytes, expected at most %d", meanByteCount, maxMeanByteCount)
 }

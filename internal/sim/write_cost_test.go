@@ -14,6 +14,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
 )
@@ -40,11 +41,26 @@ func getMessageKind(body wire.Value) string {
 	return strings.TrimPrefix(fmt.Sprintf("%T", body), "*wire.")
 }
 
+const segmentPutKind = "PutRequest of a segment"
+
+// isSegmentPut reports whether body stores an object that is neither a value nor a page.
+func isSegmentPut(body wire.Value) bool {
+	put, isPut := body.(*wire.PutRequest)
+	if !isPut || put.Object.Seed.IsFeedValue() {
+		return false
+	}
+	records, err := page.Data(put.Data).DecodeRecords()
+	return err != nil || len(records) == 0
+}
+
 // addTraffic adds the traffic of each kind during run, times weight, to counts. It returns the syncs, times weight.
 func (f *fixture) addTraffic(counts map[string]trafficCount, weight float64, run func()) float64 {
 	counter := recordMessages(f, func(sent message, body wire.Value) bool {
 		if sent.from != sent.to {
 			kind, size := getMessageKind(body), len(wire.EncodeMessage(sent.Envelope))
+			if isSegmentPut(body) {
+				kind = segmentPutKind
+			}
 			count := counts[kind]
 			counts[kind] = trafficCount{count.messages + weight, count.datagrams + weight*math.Ceil(float64(size)/env.FragmentSize)}
 		}
@@ -90,10 +106,11 @@ func TestWriteCost(t *testing.T) {
 	t.Logf("%.1f messages, %.1f datagrams, %.2f syncs; median %v, p99 %v", total.messages, total.datagrams, syncCount, median, load.latencies[load.writeCount*99/100])
 	if flag.Lookup("write-cost.nodes").DefValue == fmt.Sprint(config.NodeCount) {
 		f.require(total.datagrams < 50 && median < 60*time.Millisecond, "expected under 50 datagrams a write, and a median under 60 ms")
+		f.require(total.datagrams-counts[segmentPutKind].datagrams < 47.5, "expected under 47.5 datagrams a write without the change feed's segments")
 	}
 }
 
 var writeMessageKinds = map[string]bool{
 	"RelayWriteRequest": true, "ProposeRequest": true, "Result": true, "MsgApp": true, "MsgAppResp": true, "MsgHeartbeat": true,
-	"MsgHeartbeatResp": true, "PutRequest": true, "PutReply": true, "DeleteNotice": true, "Acknowledgement": true,
+	"MsgHeartbeatResp": true, "PutRequest": true, "PutReply": true, "DeleteNotice": true, "Acknowledgement": true, segmentPutKind: true,
 }

@@ -172,7 +172,8 @@ func TestEachGateCanFail(t *testing.T) {
 		{name: "descriptor limit", edit: combineEdits(addBurst(2, 2, 0, 0), func(input *Input) { input.Bursts[0].PreventedCount = 1 }), inconclusive: []string{"A9"}},
 		{name: "ten times the capacity", edit: addBurst(10, 10, 12, 20)},
 		{name: "ten times the capacity not delivered", edit: addBurst(10, 9, 0, 0), inconclusive: []string{"overload-sent"}},
-		{name: "clients withhold attempts", edit: combineEdits(addBurst(10, 10, 0, 0), func(input *Input) { input.Bursts[0].AttemptCount /= 5 })},
+		{name: "clients withhold attempts", edit: combineEdits(addBurst(10, 10, 0, 0), func(input *Input) { input.Bursts[0].AttemptCount /= 5 }), inconclusive: []string{"overload-sent"}},
+		{name: "clients withhold attempts at twice the capacity", edit: combineEdits(addBurst(2, 2, 0, 0), func(input *Input) { input.Bursts[0].AttemptCount /= 2 }), inconclusive: []string{"A9"}},
 		{name: "hedges replace missing calls", edit: combineEdits(addBurst(10, 20, 0, 0), func(input *Input) { input.Bursts[0].CallCount /= 2 }), inconclusive: []string{"overload-sent"}},
 		{name: "a tenth of the calls without a descriptor", edit: combineEdits(addBurst(10, 10, 0, 0), func(input *Input) {
 			input.Bursts[0].PreventedCount = input.Bursts[0].CallCount / 10

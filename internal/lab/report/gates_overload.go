@@ -16,7 +16,7 @@ const (
 	goodputBinsPerSecond = 50
 	// gatedCapacityFactor is the load at which A9 limits the goodput.
 	gatedCapacityFactor = 2
-	// minDeliveredShare of a burst's reads must be offered, which allows for random arrivals.
+	// minDeliveredShare of a burst's reads must be offered, and become attempts, which allows for random arrivals.
 	minDeliveredShare = 0.95
 )
 
@@ -88,11 +88,13 @@ func sumSeconds(counts []float64, seconds secondRange) (sum float64) {
 	return sum
 }
 
-// requireDelivery withdraws a pass if the generator did not offer the load of burst.
+// requireDelivery withdraws a pass if the generator did not offer the load of burst, or if the clients withheld it. No
+// promise may depend on their throttle.
 func (e *evaluation) requireDelivery(gate Gate, burst Burst) Gate {
-	if factor := e.getOfferedFactor(burst); gate.Status == StatusPassed && factor < minDeliveredShare*burst.CapacityFactor {
-		return gate.setInconclusive(fmt.Sprintf("the calls, less %d attempts without a descriptor, were %.2f times the capacity, expected %.2f",
-			burst.PreventedCount, factor, burst.CapacityFactor))
+	offered, attempted := e.getOfferedFactor(burst), e.getCapacityFactor(burst, burst.AttemptCount)
+	if gate.Status == StatusPassed && min(offered, attempted) < minDeliveredShare*burst.CapacityFactor {
+		return gate.setInconclusive(fmt.Sprintf("the calls, less %d attempts without a descriptor, were %.2f times the capacity, and the attempts %.2f, expected %.2f; %s",
+			burst.PreventedCount, offered, attempted, burst.CapacityFactor, gate.Measured))
 	}
 	return gate
 }

@@ -13,10 +13,11 @@ func FuzzHandleDatagram(f *testing.F) {
 	for _, kind := range []packetType{packetHello, packetOffer, packetAccept, packetData, packetData | packetReturnedFlag, returnedOfferType} {
 		f.Add(append(appendPacketPrefix(nil, kind, 2), make([]byte, handshakeBlockSize)...))
 		f.Add(append(appendPacketPrefix(nil, kind, 2), make([]byte, 200)...))
+		f.Add(append(appendPacketPrefix(nil, kind, 2), bytes.Repeat([]byte{1}, 200)...))
 	}
 	first, second := startPair(f)
 	requireDelivery(f, first, second, 1)
-	// With a session ID of zero, the seeds reach decryption.
+	// With a session ID of zero, the seeds of zeros reach decryption. The others are returned.
 	first.mutex.Lock()
 	established := first.peers[2].current
 	established.id = sessionID{}
@@ -24,13 +25,14 @@ func FuzzHandleDatagram(f *testing.F) {
 	r := newReceiver(first.Transport)
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		r.replies.count, r.now = 0, r.getTime()
-		maxReplySize := len(datagram)
-		if readState(first, func() bool { return r.now >= first.peers[2].nextOfferAt }) {
-			maxReplySize += handshakeBlockSize
-		}
+		isOfferDue := readState(first, func() bool { return r.now >= first.peers[2].nextOfferAt })
 		r.handleDatagram(bytes.Clone(datagram), second.GetAddress())
 		if len(r.messages) > 0 || !readState(first, func() bool { return first.peers[2].current == established && established.canSend() }) {
 			t.Fatal("an unauthenticated datagram was delivered or changed the session")
+		}
+		maxReplySize := len(datagram)
+		if isOfferDue && r.replies.count == 1 && packetType(r.replies.datagrams[0].content[1])&packetOfferFlag != 0 {
+			maxReplySize += handshakeBlockSize
 		}
 		if r.replies.count > 1 || r.replies.count == 1 && len(r.replies.datagrams[0].content) > maxReplySize {
 			t.Fatal("the reply is larger than the datagram and the offer that is due")
