@@ -287,7 +287,8 @@ func TestWatchKeepsStreamDuringSlowDownload(t *testing.T) {
 
 func TestWatchPassesFiveBlockedNodesWithinTenSeconds(t *testing.T) {
 	for name, blockRequest := range map[string]behaviour{
-		"all packets": dropRequest,
+		"all packets":                   dropRequest,
+		"the packets after the headers": sendStream(func(stream scriptedStream) { stream.sleep(time.Hour) }),
 		"the peers' packets": sendStream(func(stream scriptedStream) {
 			stream.sleep(2 * time.Second)
 			stream.sendText("event: end\ndata: {\"problem\":\"unavailable\"}\n\n")

@@ -224,7 +224,7 @@ func TestMeasureSlowHosts(t *testing.T) {
 // checkBlockOnSlowHosts runs 64 nodes, and returns an error if a read misses or the packets grow much.
 func checkBlockOnSlowHosts(t *testing.T, packetRate float64, pauses slowdown.Slowdown) (violation error) {
 	// Part of the increase is no reaction: the healthy phase precedes the first offloads, and most page fetches.
-	const maxPacketRatio = 1.8
+	const maxPacketRatio = 1.65
 	r := startHostRun(t, hostProfile{
 		nodeCount: 64, nodesPerHost: 4, storedKeyCount: 30_000, packetRate: packetRate, maxQueueDelay: 500 * time.Millisecond, pauses: pauses, slowPauses: pauses, readFactor: 1,
 	}, *profileSeedFlag)

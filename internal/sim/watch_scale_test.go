@@ -235,12 +235,14 @@ func runFollowersUnderAttack(t *testing.T, nodeCount, followersPerNode int, ramp
 	requireMaxDelay("half reconnect")
 	r.RunFor(2 * time.Second)
 	r.require(r.followers.CountCurrent() == len(r.all), "only %d followers are current at the end", r.followers.CountCurrent())
+	r.runPhase("afterwards")
+	requireDelays("afterwards")
 }
 
 // A tenth of the nodes get watches of keys that nobody else follows, and half of those nodes lose packets too.
 func TestFloodOfWatchesStaysAtItsNodes(t *testing.T) {
 	const followersPerNode, floodInterval, streamDuration = 20, 20 * time.Millisecond, 2 * time.Second
-	nodeCount := cmp.Or(*watchNodeCount, 20)
+	nodeCount := cmp.Or(*watchNodeCount, 40)
 	r := startWatchRun(t, nodeCount)
 	r.addFollowers(followersPerNode*nodeCount, 2*time.Second)
 	r.startWrites()

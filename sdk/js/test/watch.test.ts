@@ -243,17 +243,20 @@ test("a stream lasts while a large value arrives slowly", async (t) => {
   assert.equal(streams.length, 1);
 });
 
-test("a change arrives within 10 s past five blocked nodes", async (t) => {
-  const { client, consumeWatch } = startStreams(t, [
-    async (stream) => (stream.sendValue("a", 1), await stream.sendHeartbeats(10_000), remainSilent(stream)),
-    ...Array<Script>(4).fill((stream) =>
-      sleepFor(2000).then(() => stream.sendText(formatEvent("end", { problem: "unavailable" }))),
-    ),
-    (stream) => (stream.sendValue("a", 2), stream.sendHeartbeats()),
-  ]);
-  // The last heartbeat is at 9 s.
-  assert.equal(await consumeWatch(client.watch(["a"])).collectEvents(17_200), "a=1 current disconnected a=2 current");
-});
+for (const [name, blockStream] of Object.entries<Script>({
+  silent: remainSilent,
+  unavailable: (stream) => sleepFor(2000).then(() => stream.sendText(formatEvent("end", { problem: "unavailable" }))),
+})) {
+  test(`a change arrives within 10 s past five blocked nodes whose streams are ${name}`, async (t) => {
+    const { client, consumeWatch } = startStreams(t, [
+      async (stream) => (stream.sendValue("a", 1), await stream.sendHeartbeats(10_000), remainSilent(stream)),
+      ...Array<Script>(4).fill(blockStream),
+      (stream) => (stream.sendValue("a", 2), stream.sendHeartbeats()),
+    ]);
+    // The last heartbeat is at 9 s.
+    assert.equal(await consumeWatch(client.watch(["a"])).collectEvents(17_200), "a=1 current disconnected a=2 current");
+  });
+}
 
 test("a watch waits for a slow node that has accepted it", async (t) => {
   const { client, streams, consumeWatch } = startStreams(t, [
