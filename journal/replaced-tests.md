@@ -338,80 +338,49 @@ Each of 100 scripts, or its adapted copy, ran once at 9634a06 on a busy machine.
 | `nginx_gzip_weak_etag` | Exit code 2 without `JS_CLIENT`, and 0 with it |
 | Adapted `outdated_roster_renews_lease_after_reset` | Changed contract: it only adds the waiver of the node that is cut off. |
 
-## Changed for the change feed
+# Review of the tests that changed after bbe4acc0
 
-| Test | Change | Reason |
+The reviewer wrote none of these changes, and read the diff of every existing test, scenario and gate, and the assertions that later commits removed from new tests.
+A verdict that names no run comes from reading. An asterisk marks a change that its author had not reported.
+
+## Weaker
+
+| Test | What was lost | Repair |
 |---|---|---|
-| `TestWriteCost` | The limit is 50 datagrams a write instead of 47.5. | Segments keep the values that are overwritten before their offload: 48.3 datagrams instead of 45.8. |
-| `TestFreshValuesSettleInBatchesAndLeaveNoGarbage` | It allows one object for each segment in the shard's status. | Segments are live objects. |
-| `TestDiskUseLevelsOff` | It retains superseded values, for 10 s instead of an hour. | The feed grows until its retention, and the run lasts 3 minutes. The limits are unchanged. |
-| `FuzzHandleMessage` | Its run must have 60 kinds of message instead of 56. | The feed adds four, which it now fuzzes too. |
-| The seeds' search for a stored object | It ignores segments. | No relocation moves them. |
-| The seeds' check that a node refuses a disk with a flipped bit | It exempts the queue of retained values. | A node reads that later, and skips a batch that fails its checksum. |
-| The simulator's fixture, and a third of the seeds | They set `SkipsValueRetention`. | Superseded values then go as early as before, so the retention hides no early deletion. |
+| `TestDiskUseLevelsOff` retains values for 10 s | Its baseline grew 2.7 times, and it passed with a queue that never releases a value, whose growth is 21%. | It runs with and without retained values, and limits the bytes too. That bug now fails it. Neither form, nor the old one, notices a missing watermark sweep. |
+| `TestWriteCost` allows 50 datagrams instead of 47.5 | The segments take 3.8, and other messages could have used that slack. | All others keep the limit of 47.5, and measure 44.9. The run ends before 1.2 datagrams of deletions, which the retention defers. |
+| `FuzzHandleDatagram` allows a larger reply while an offer is due | Any reply could be larger, and no seed was ever returned. | Only a reply with an offer may be. New seeds fail with one more byte, or without the interval. |
+| The delivery of a burst counts calls instead of attempts (8f5501cb) | A9 and `overload-sent` passed if throttled clients withheld the load, although no promise may depend on that. | Both counts must reach 95%. A run with throttled clients is inconclusive again, and prints its figures. The [earlier runs](overload-generator.md#runs) were not judged again. |
+| `TestBlockOnSlowMachinesCausesNoRetryStorm`* allows 1.8 times the packets | Its first form allowed 1.65. | Restored. It measures 1.50. |
+| `TestSlowAnswersAndRefusalsOnAllNodesSignalAClusterOverload` has batches of 350 ms instead of 100 | Nothing tested the old workload. It still has refusals: 19% of the reads, against 41% before. | A second test runs it, and requires 75% answers and no signal. |
+| `TestFloodOfWatchesStaysAtItsNodes`*, `TestFollowersUnderAttack`* | Half of the nodes, the delays after the reconnection, and the popular writes | Restored, and both pass. |
+| The clients' tests of a watch past five blocked nodes* | Nodes that accept the stream and stay silent | Restored in Go and JavaScript. The deadline stays 0.1 and 0.2 s later than at first, which is within W3. |
+| `flood-watches.yaml`* sweeps 2,000 keys instead of 100,000 | It changed after A8 had failed. The old test was wrong: its sweep runs only during the attack, and alone gives an A8 of 1.31. But the other floods' sweeps add 5% to the reads, and the new one added 0.7%. | A second reviewer set 15,000 keys, which add 5%, and it passes with 1.18. The first checked that size. A1 covers only that sample of the cold keys. |
 
-An independent review read each change. `TestWriteCost` is less strict by 5%, which is the feed's measured cost, and keeps a slack of 3.5%. `TestDiskUseLevelsOff` now covers the expiry, but not the default retention.
-The others are as strict. On 9 real nodes, the disks grew linearly under overwrites with the default retention, and levelled off at 102 to 123 MiB with one of 30 s.
+## Changed design
 
-## Changed for the retry storm, unreviewed
-
-| Test | Change | Reason |
+| Test | Change | Remark |
 |---|---|---|
-| `TestSlowRaceHasWiderRoundsUnlessAllPeersQueue` | Removed | Rounds have one attempt again. |
-| `TestTwoSilentRelaysTakeAThirdOfTheReadTimeout` | It expects 3 attempts instead of 4, in the same time. | The same |
-| `TestUnconfirmedReadLimitIsBriefAndRare`, `TestReadLimitsAllowMoreLatencyOnlyInAnOverloadedCluster` | Removed | The provisional limit and the second target latency are gone. |
-| `TestReadLimitOutlastsTheCongestion` | It no longer expects old reads to be ignored. | That age would be above the read timeout. |
-| `TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads`, `TestReadLimitGrowsWithTheAnswerRateAndTheDistance` | Their latencies and counts follow the new target. | The ratios to the target are the same. |
-| `TestBlockOnSlowMachinesCausesNoRetryStorm` | It runs the real nodes in the simulator, instead of the hedging model. `slow-reads` must pass. | The model has the former read limit, and no repeats between nodes. |
-| `TestSlowAnswersAndRefusalsOnAllNodesSignalAClusterOverload` | Batches take up to 350 ms instead of 100. | The target latency rose by that factor. The old cluster answers its reads, and is no longer refused. |
+| `TestSlowRaceHasWiderRoundsUnlessAllPeersQueue`, `TestUnconfirmedReadLimitIsBriefAndRare`, `TestReadLimitsAllowMoreLatencyOnlyInAnOverloadedCluster`, and the old reads of `TestReadLimitOutlastsTheCongestion` | Deleted with [their mechanisms](retry-storm.md) | `TestTwoSilentRelaysTakeAThirdOfTheReadTimeout` requires exactly 3 attempts in the same time. The tests of blocked keys are unchanged. |
+| `TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads`, `TestReadLimitGrowsWithTheAnswerRateAndTheDistance` | They follow the new target latency. | The counts are still exact. |
+| `TestBlockOnSlowMachinesCausesNoRetryStorm` | It runs 64 simulated nodes instead of the hedging model. | One case must now pass. **A gap:** the model keeps the former read limit, so its overload cases test the clients against nodes that no longer exist. |
+| `TestDeclinedHedgeDelaysLaterHedgesAndCostsNoRetry`, its JavaScript twin, and the traces | [Fewer attempts in a congestion](clients-in-a-congestion.md) | Each attempt's time is exact. No limit of the model's matrix changed. The trace of 635b69d5 kept its times and counts, and only its nodes differ. |
+| The seeds' check that a node refuses a flipped bit | It exempts the batches of retained values. | The node must then start, and the run's other checks apply. The queue's bounds are not exempt. |
+| The fixture and a third of the seeds skip the retention of values | They delete as early as before. | The other seeds and `feed_test.go` have the product's setting. `TestFeedKeepsSupersededValuesForExactlyItsRetention` fails if the queue never releases (run). |
+| `TestFreshValuesSettleInBatchesAndLeaveNoGarbage`, and the seeds' search for an object | They count segments apart. | The status gives their exact number. |
+| `followers.yaml`* and `followers-reconnecting.yaml`* | They last 60 s instead of 120, since before their first recorded run. | Their rates and gates are unchanged, but a shard may not rotate during the attack. |
+| `TestMaintenanceBytes`* | It scales references to the larger cluster's IDs. | The limits are unchanged. |
+| The tests of the write ID's header, of provisional tokens, and of encodings | They follow the parameter, the field and format 7. | Each case still requires one exact outcome. The bytes of released formats are unchanged. |
 
-## Changed for the packet budget, unreviewed
+## As strict, or stricter
 
-| Test | Change | Reason |
-|---|---|---|
-| `FuzzHandleDatagram` | A reply may exceed its datagram by one handshake block, if an offer is due. | A returned datagram carries an offer. `TestSpoofedDatagramsGetOneOfferInAnInterval` checks their rate. |
-| `TestUnreachablePeerHasBoundedQueueAndLeavesNoTimer` | It allows 2 hellos instead of 5. | A hello is repeated once. |
-
-## Clients in a congestion
-
-| Test | Verdict | Evidence |
-|---|---|---|
-| `TestDeclinedHedgeSuspendsEarlyHedgesAndCostsNoRetry`, now `TestDeclinedHedgeDelaysLaterHedgesAndCostsNoRetry`; its JavaScript twin; the traces | Unreviewed: changed contract | The next call hedges at 400 ms instead of never, and one retry starts at 800 ms instead of two or three. The test now also checks the times. |
-| `TestClientsShareAConnectionUntilAnExchangeIsAbandoned`, `TestPooledAppsReturnTheirConnectionAfterEachRead` | Unreviewed: changed contract | Each app has its own connections up to a budget. The three tests that replace them check both sides of it, and the abandoned exchange. |
-| The hedging model keeps a connection whose response takes up to 4 s instead of 2 | Unreviewed | It follows the Go client. |
-| The simulator's apps on slow hosts have their own connections, and count late responses | Unreviewed | They shared 38 pools. A move to another node now costs a handshake. |
-
-## Storage and write IDs, unreviewed
-
-| Test | Change | Reason |
-|---|---|---|
-| `TestRunningStoreNoticesModifiedFiles` | It syncs Pebble's log before the damage. | It failed once, because its only probe skips a file that is being written. With 30 ms added to each write of the log, the old test fails, and the new one passes 10 of 10 runs. |
-
-## The write ID in the URL
-
-| Test | Verdict | Evidence |
-|---|---|---|
-| `TestProxyRemovesWriteID`, and the Python and JavaScript tests of the write ID's header | As strict | They remove, change or expect the parameter `write_id` instead of the header, with the same outcomes. The case that must be saved now removes both headers. |
-
-## Provisional tokens, unreviewed
-
-| Test | Change | Reason |
-|---|---|---|
-| `TestTokensOfALostClusterNeedTheLaterRevocations`, `TestTokenRecordHasEveryField` | The first also expects `provisional` in the imported token. The second exempts that field. | [The importing cluster sets it.](bug-final-import-keeps-revoked-token.md) |
-
-## Probing across sites, unreviewed
-
-| Test | Change | Reason |
-|---|---|---|
-| `TestProbingByLossStaysBelowAMajorityAcrossSites` | It is a case of `TestGroupAcrossSitesRotatesBeforeProbingFindsAMajority`, with the same attacker and seed. | [The bug is fixed.](bug-probing-across-sites.md) |
-| `TestWritesResumeSoonAfterTheReturnOfOneOfTwoZones` | It asserts the same on its seed and two more, and is no expected failure. | [The bug is fixed.](bug-slow-writes-after-second-zone-returns.md) |
-| `TestDistantReaderGetsAWrittenKeyDuringTheLossOfItsLeadersZone` | It asserts the same limit on the same seeds, and is no expected failure. | [The bug is fixed.](bug-reads-wait-for-distant-election.md) |
-
-## Watches
-
-| Test | Verdict | Evidence |
-|---|---|---|
-| `flood-watches.yaml` got a sweep of 2,000 of its 100,000 keys after it failed A8 with 1.65 | The old test was wrong, and the replacement **more lenient** than the other floods | The full sweep alone gives an A8 of 1.31. The other floods' sweeps add 5% to the reads, and this one added 0.7%. It now has 15,000 keys, which adds 5%, and passes with 1.18. That size is unreviewed, and A1 still covers only a sample of the cold keys. |
-| `TestFloodOfWatchesStaysAtItsNodes` has 20 nodes instead of 40, and `TestFollowersUnderAttack` no popular writes | Lighter workloads, with the same limits | Both pass with their old values too. |
-| The Go and JavaScript tests of blocked nodes allow 0.1 and 0.2 s more | As strict (read) | Their nodes now accept and then end the stream, which takes longer. The limit is still within the 10 s of W3. |
-| The checkers of W1 to W3 | They can fail | With bugs planted in the nodes, the harness reported a changed value (W1), an omitted change (W2) and reads delayed by 1.1 s (W3: 72%, against 96% in the same faults without the bug). The simulator's tests failed for 10 of 11 such bugs. The other ignored a position's generation, which only `TestCompleteListHasEveryFollowedChange` notices. |
+| Test | Evidence |
+|---|---|
+| The harness's connections for each app, and those of the simulator's apps | A dial now always opens a real connection, so the nodes get more handshakes. Three tests replace two, and keep the abandoned exchange. |
+| `final_read`* of 50 s instead of 30 in `full-scale.yaml`, and its order | It is no promise's deadline. The same keys are read, an unknown write's key still after its resolution, and a timeout is still reported. |
+| The hedging model keeps a connection for 4 s | It follows the Go client, and no limit changed. |
+| `TestUnreachablePeerHasBoundedQueueAndLeavesNoTimer`, `FuzzHandleMessage`, the cluster fixtures | Fewer hellos, more kinds, and a check of the feed |
+| `TestRunningStoreNoticesModifiedFiles` | The sync establishes its premise, and no assertion changed. |
+| Four expected failures that became tests: a slow zone probe, probing by loss, the return of a zone, and a distant reader | The same schedules, seeds and limits, or more |
+| The checkers of W1 to W3, which the second reviewer ran | With bugs planted in the nodes, the harness reported a changed value (W1), an omitted change (W2) and reads delayed by 1.1 s (W3: 72%, against 96% in the same faults without the bug). The simulator's tests failed for 10 of 11 such bugs. The other ignored a position's generation, which only `TestCompleteListHasEveryFollowedChange` notices. |
+| Disk use with the default retention, which a third reviewer ran | On 9 real nodes, it grew linearly under overwrites, and with a retention of 30 s it levelled off at 102 to 123 MiB. No test covers the default. |
