@@ -21,7 +21,7 @@ import (
 var (
 	watchNodeCount         = flag.Int("watch.nodes", 0, "run TestFollowersUnderAttack with this many nodes")
 	watchFollowerCount     = flag.Int("watch.followers", 490, "the followers of each node, or 0 for a comparison")
-	watchPopularWriteShare = flag.Float64("watch.popular-writes", 0, "the share of the writes that draw their key as reads and followers do, and not uniformly")
+	watchPopularWriteShare = flag.Float64("watch.popular-writes", 0.1, "the share of the writes that draw their key as reads and followers do, and not uniformly")
 	watchSeed              = flag.Uint64("watch.seed", 1, "the seed of TestFollowersUnderAttack")
 	watchOmitsResume       = flag.Bool("watch.no-resume", false, "reconnect with versions alone")
 	watchSiteRoundTrip     = flag.Duration("watch.site-round-trip", 0, "the round trip between three sites")
