@@ -35,6 +35,10 @@ type openWatch struct {
 func (f *fixture) openWatch(query string) *openWatch {
 	f.Helper()
 	w := &openWatch{fixture: f, isStopped: make(chan struct{})}
+	if f.Transport.HTTP2 == nil {
+		// The default window would take several values of the maximum size.
+		f.Transport.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}
+	}
 	f.ConfigureBackend(func() {
 		f.Backend.OnWatch = func(request api.WatchRequest) (func(), error) {
 			w.request = request
@@ -107,22 +111,15 @@ func (w *openWatch) waitForStop() {
 	}
 }
 
-// stallWatch sends large values of the first key until the connection's buffers are full, and returns the last version.
-func (w *openWatch) stallWatch() (version wire.Version) {
-	stream := w.request.Follower.(*watchStream)
-	hasUnsentChange := func() bool {
-		stream.mutex.Lock()
-		defer stream.mutex.Unlock()
-		return stream.changeCount > 0
-	}
-	for takenAt := time.Now(); time.Since(takenAt) < 200*time.Millisecond; runtime.Gosched() {
-		if !hasUnsentChange() {
-			version++
-			w.sendChange(0, version, strings.Repeat("x", wire.MaxValueSize))
-			takenAt = time.Now()
-		}
-	}
-	return version
+// stallWatch leaves version 1 of the first key partly sent, because it exceeds the connection's buffers, and version 2 unsent.
+func (w *openWatch) stallWatch() (lastVersion wire.Version) {
+	w.Helper()
+	value := strings.Repeat("x", wire.MaxValueSize)
+	w.sendChange(0, 1, value)
+	_, err := w.reader.Peek(1)
+	apitest.RequireNoError(w, err)
+	w.sendChange(0, 2, value)
+	return 2
 }
 
 func TestWatchSendsEvents(t *testing.T) {
@@ -256,6 +253,14 @@ func TestFastFollowerDoesNotPayForSlowOnesOfAnotherClient(t *testing.T) {
 	f := startFixture(t, fixtureConfig{})
 	// One client can pay for two of these events.
 	f.handler.largeEvents = newEventBudget(5 * wire.MaxValueSize)
+	// A buffer that has grown would take a whole event before the stalled follower has started it.
+	f.Transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return connection, connection.(*net.TCPConn).SetReadBuffer(128 << 10)
+	}
 	fast := f.openWatch("key=a")
 	f.Transport = f.Transport.Clone()
 	f.Transport.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).DialContext
