@@ -139,7 +139,7 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 	case degradedCount > 0:
 		return exitError{fmt.Errorf("%d of %d shards are degraded", degradedCount, len(status.Shards)), checkWarning}
 	case status.DescribeRotationError() != "":
-		return exitError{errors.New("no group can complete a handover"), checkWarning}
+		return exitError{errors.New("fewer nodes are active than a new group needs"), checkWarning}
 	case safety.CheckReachableCopies(status) != nil:
 		return exitError{safety.CheckReachableCopies(status), checkWarning}
 	case status.GetDimensions().CheckFaults(status.Faults) != nil:

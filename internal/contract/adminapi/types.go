@@ -91,7 +91,7 @@ func (status ClusterStatus) OmitLostShards(lostShards []wire.ShardID) ClusterSta
 	return status
 }
 
-// DescribeRotationError returns a hint if too few nodes are active to form a new group, and otherwise "".
+// DescribeRotationError says whether groups still rotate if fewer nodes are active than a new group needs, and otherwise returns "".
 func (status ClusterStatus) DescribeRotationError() string {
 	inactive := map[wire.NodeID]bool{}
 	for _, shard := range status.Shards {
@@ -110,8 +110,12 @@ func (status ClusterStatus) DescribeRotationError() string {
 	if len(inactive) == 0 || activeCount >= requiredCount {
 		return ""
 	}
-	return fmt.Sprintf(`At most %d nodes are active, and a new group needs %d. If the others are down, no group completes a handover until you start them or run "shiftkv node remove".`,
-		activeCount, requiredCount)
+	consequence := `If the others are down, no group rotates until you start them or run "shiftkv node remove".`
+	// A successor that needs every node retains one member that does not answer, if it has a majority without it.
+	if requiredCount == status.GetActiveNodeCount() && activeCount == requiredCount-1 && activeCount >= placement.GetMajority(requiredCount) {
+		consequence = "A group still rotates with one member down, but not with two. Until that node is back, the others store a second state of each shard."
+	}
+	return fmt.Sprintf("At most %d nodes are active, and a new group needs %d. %s", activeCount, requiredCount, consequence)
 }
 
 // ShardStatus is api.ShardStatus in JSON. An unavailable shard has only Shard, Error, and the Members that
