@@ -494,3 +494,4 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | One slow probe keeps a client in a far zone | fixed | [one-probe-hides-near-zone](bug-one-probe-hides-near-zone.md) |
 | W3 is missed when half of the followers of 128 nodes on one machine reconnect at once | mitigated, not measured again | [watch-clients](watch-clients.md#runs) |
 | A relayout does not move the change feed | open | [feed-stays-at-known-holders](bug-feed-stays-at-known-holders.md) |
+| A batch stops the last reachable holders while nodes are absent | open, in part fixed | [batch-stops-last-copies](bug-batch-stops-last-copies.md) |

@@ -433,3 +433,9 @@ A verdict that names no run comes from reading. An asterisk marks a change that 
 | `TestFloodOfWatchesStaysAtItsNodes` has 20 nodes instead of 40, and `TestFollowersUnderAttack` no popular writes | Lighter workloads, with the same limits | Both pass with their old values too. |
 | The Go and JavaScript tests of blocked nodes allow 0.1 and 0.2 s more | As strict (read) | Their nodes now accept and then end the stream, which takes longer. The limit is still within the 10 s of W3. |
 | The checkers of W1 to W3 | They can fail | With bugs planted in the nodes, the harness reported a changed value (W1), an omitted change (W2) and reads delayed by 1.1 s (W3: 72%, against 96% in the same faults without the bug). The simulator's tests failed for 10 of 11 such bugs. The other ignored a position's generation, which only `TestCompleteListHasEveryFollowedChange` notices. |
+
+
+# The test of lost draining nodes, unreviewed
+
+`TestBatchWaitsForTheCopiesOfManyLostDrainingNodes` expected an approval with one lost node and an object of one copy, which is [a bug](bug-batch-stops-last-copies.md).
+That case now has 15 copies and an uncounted page, so it still passes only if the counts are skipped. The case of 30 lost nodes keeps its object of one copy.

@@ -39,6 +39,7 @@ No copy is less reachable after the absence than before it, when the check passe
 A plain `ok-to-stop ID` also precedes the replacement of a disk, and stays strict.
 
 The cost: an object with few copies, such as one of a cluster that has just grown from three nodes, is unreadable for the length of a restart if a batch has all of its reachable holders.
+Both commands now wait for a shortfall that the absences cannot explain, and [the other cases are open](bug-batch-stops-last-copies.md).
 When the last absence ends, batches wait for the count again.
 
 ## The handover

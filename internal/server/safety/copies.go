@@ -51,8 +51,8 @@ func CheckCopies(status adminapi.ClusterStatus, ignored ...wire.NodeID) error {
 	return nil
 }
 
-// omitCopyCountsDuringAbsences returns status without its copy counts if a large cluster has absent nodes. It is only for
-// decisions that keep every disk, and that also limit the nodes that are down to placement.DownShare.
+// omitCopyCountsDuringAbsences returns status without its copy counts if a large cluster has absent nodes that can
+// explain them. It is only for decisions that keep every disk, and that limit the nodes that are down to placement.DownShare.
 //
 // Nodes become absent during a long attack. That outdates every count, and the objects that the attacker has chosen
 // are never counted or repaired, although no copy is less reachable than before. The copy count is sized for that share,
@@ -62,7 +62,9 @@ func omitCopyCountsDuringAbsences(status adminapi.ClusterStatus) adminapi.Cluste
 	downCount := len(status.SelectNodes(func(node adminapi.NodeHealth) bool { return !node.IsReachable }))
 	hasLostDrainingNode := slices.ContainsFunc(status.NodeHealth, func(node adminapi.NodeHealth) bool { return node.IsDraining && !node.IsReachable })
 	exceedsDownShare := hasLostDrainingNode && downCount >= getDownLimit(status.GetActiveNodeCount())
-	if len(status.AbsentNodes) == 0 || status.GetActiveNodeCount()*placement.CrashedPercent < 100 || exceedsDownShare {
+	// An absence removes at most one copy from a count, so a greater shortfall has another cause, such as recent joins.
+	lacksOtherCopies := status.SummarizeCopies().MinCopyCount+len(status.AbsentNodes) < placement.GetMajority(status.GetCopyCount())
+	if len(status.AbsentNodes) == 0 || status.GetActiveNodeCount()*placement.CrashedPercent < 100 || exceedsDownShare || lacksOtherCopies {
 		return status
 	}
 	return omitCopyCounts(status)

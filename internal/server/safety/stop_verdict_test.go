@@ -103,6 +103,25 @@ func TestAbsencesDelayOnlyTheStopsThatMayEndWithAnEmptyDisk(t *testing.T) {
 	}
 }
 
+func TestBatchAndFinalizationWaitForAShortfallThatAbsencesCannotExplain(t *testing.T) {
+	for _, test := range []struct {
+		minCopyCount, absentCount int
+		isApproved                bool
+	}{{2, 1, false}, {7, 1, false}, {8, 1, true}, {0, 8, false}, {8, 8, true}, {0, 9, true}} {
+		absent := listIDRange(10, 10+wire.NodeID(test.absentCount))
+		status := markUnreachable(newStatusWithHosts(100, 100), absent)
+		status.AbsentNodes = absent
+		copies := adminapi.CopySummary{MinCopyCount: test.minCopyCount, UnderReplicatedPageCount: 1, UncountedPageCount: 1}
+		status.Shards = []adminapi.ShardStatus{{IsAvailable: true, Copies: copies}}
+		if verdict := EvaluateStop(status, adminapi.StopCheck{IDs: []wire.NodeID{0}, SelectsBatch: true}); (verdict.Obstacle == "") != test.isApproved {
+			t.Errorf("%+v: got the obstacle %q", test, verdict.Obstacle)
+		}
+		if err := CheckFinalization(status, 0); (err == nil) != test.isApproved {
+			t.Errorf("%+v: the finalization check returned %v", test, err)
+		}
+	}
+}
+
 func TestClusterWithoutASpareNodeFailsPermanently(t *testing.T) {
 	for nodeCount := 1; nodeCount <= 3; nodeCount++ {
 		status, members := newStatusWithHosts(nodeCount, nodeCount), listIDRange(0, wire.NodeID(nodeCount))
@@ -124,7 +143,8 @@ func TestBatchWaitsForTheCopiesOfManyLostDrainingNodes(t *testing.T) {
 		for _, id := range lost {
 			status.NodeHealth[id].IsDraining = true
 		}
-		status.Shards = []adminapi.ShardStatus{{IsAvailable: true, Copies: adminapi.CopySummary{MinCopyCount: 1, UnderReplicatedPageCount: 1}}}
+		copies := adminapi.CopySummary{MinCopyCount: max(1, 16-len(lost)), UnderReplicatedPageCount: 1, UncountedPageCount: 1}
+		status.Shards = []adminapi.ShardStatus{{IsAvailable: true, Copies: copies}}
 		if verdict := EvaluateStop(status, adminapi.StopCheck{IDs: []wire.NodeID{0}, SelectsBatch: true}); (verdict.Obstacle == "") != isApproved {
 			t.Errorf("lostCount = %d: got the obstacle %q, expected isApproved = %t", lostCount, verdict.Obstacle, isApproved)
 		}

@@ -1,0 +1,58 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// stopHoldersOfThreeCopies saves a value while 3 of 100 nodes are active, and activates the others. Before any repair,
+// absentCount nodes become absent, with one of its holders. It then requests a batch of the other two holders, and
+// stops the approved nodes. It returns an error if the value is unreadable afterwards.
+func stopHoldersOfThreeCopies(t *testing.T, absentCount int) error {
+	f := startFixture(t, newCopiesConfig(100))
+	joiningNodes := f.ListNodes()[3:]
+	f.setDraining(true, joiningNodes...)
+	write := f.save(f.NewPut(0, objectSize))
+	f.setDraining(false, joiningNodes...)
+	holders := f.getEntry(0).ValueHolders
+	f.require(len(holders) == 3, "the value has the holders %v, expected 3", holders)
+
+	others := excludeNodes(f.getNonMembers(), holders...)
+	via, absentNodes := others[0], append([]wire.NodeID{holders[0]}, others[1:absentCount]...)
+	f.Crash(absentNodes...)
+	f.updateCatalog(api.CatalogUpdate{StartAbsences: absentNodes})
+	f.RunFor(10 * time.Second)
+	f.requireValue(via, 0, write)
+
+	verdict, err := f.ApproveStopBatch(via, holders[1:])
+	f.require(err == nil, "the stop check failed: %v", err)
+	if verdict.Obstacle != "" {
+		f.require(verdict.Obstacle == "an object has only 2 of 16 copies", "got the unrelated obstacle %q", verdict.Obstacle)
+		return nil
+	}
+	f.Crash(verdict.IDs...)
+	if _, err := f.Get(via, 0); err != nil {
+		return fmt.Errorf("the read failed after the approved stop of nodes %v: %w", verdict.IDs, err)
+	}
+	return nil
+}
+
+func TestBatchKeepsTheLastCopiesWhileOneNodeIsAbsent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if err := stopHoldersOfThreeCopies(t, 1); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestBatchKeepsTheLastCopiesWhileManyNodesAreAbsent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "bug-batch-stops-last-copies", stopHoldersOfThreeCopies(t, 10))
+	})
+}
