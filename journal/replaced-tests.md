@@ -334,7 +334,7 @@ Each of 100 scripts, or its adapted copy, ran once at 9634a06 on a busy machine.
 | Script | Result |
 |---|---|
 | `frozen_clocks_keep_lease_after_reset`, `kb14_kb16_minority_or_restart_stops_shards`, and KB29, KB43 and KB47 of `known_access_bugs`, which ran separately | Known issues, as at c3d337a |
-| `kb6_late_reference_lists_missing_copy` | Exit code 2: it waits for a value in Pebble's log, which a commit no longer syncs. A copy that also searches the doublewrite files exits with 0 in 4 of 4 runs, and shows the bug at 17a5f10 in 4 of 6. The reviewer wrote that copy, and nobody else has checked it. |
+| `kb6_late_reference_lists_missing_copy` | Exit code 2: it waits for a value in Pebble's log, which a commit no longer syncs. A copy that also searches the doublewrite files exits with 0 in 4 of 4 runs, and shows the bug at 17a5f10 in 4 of 6. A second reviewer made that change again, in both searches, with 0 in 4 of 4 runs at 89f5c53d. With the first search changed, it showed the bug at 17a5f10 in 1 of 3. |
 | `nginx_gzip_weak_etag` | Exit code 2 without `JS_CLIENT`, and 0 with it |
 | Adapted `outdated_roster_renews_lease_after_reset` | Changed contract: it only adds the waiver of the node that is cut off. |
 
