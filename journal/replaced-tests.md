@@ -356,6 +356,8 @@ A verdict that names no run comes from reading. An asterisk marks a change that 
 | `TestFloodOfWatchesStaysAtItsNodes`*, `TestFollowersUnderAttack`* | Half of the nodes, the delays after the reconnection, and the popular writes | Restored, and both pass. |
 | The clients' tests of a watch past five blocked nodes* | Nodes that accept the stream and stay silent | Restored in Go and JavaScript. The deadline stays 0.1 and 0.2 s later than at first, which is within W3. |
 | `flood-watches.yaml`* sweeps 2,000 keys instead of 100,000 | It changed after A8 had failed. The old test was wrong: its sweep runs only during the attack, and alone gives an A8 of 1.31. But the other floods' sweeps add 5% to the reads, and the new one added 0.7%. | A second reviewer set 15,000 keys, which add 5%, and it passes with 1.18. The first checked that size. A1 covers only that sample of the cold keys. |
+| `TestRequestWhoseDerivedIDIsTakenIsDecidedUnderAnother`* sets its first request's fingerprint | It flipped a bit of the second one, so it passed with fingerprints that have no random bits. | It takes the fingerprint of another real request, and fails with that bug. |
+| The hedging model keeps the nodes' former read limit | With the new target, `flood` and `phones` of `TestAttackOnABusyNetworkCausesNoHedgeStorm` miss [65 and 38%](clients-in-a-congestion.md#what-failed), and its guard allows 40%. So that guard now covers only the clients. | **None.** The model's queues are too short for the new target. The nodes' collapse is an expected failure in the simulator, with a known issue, and no test limits its extent. |
 
 ## Changed design
 
@@ -363,7 +365,7 @@ A verdict that names no run comes from reading. An asterisk marks a change that 
 |---|---|---|
 | `TestSlowRaceHasWiderRoundsUnlessAllPeersQueue`, `TestUnconfirmedReadLimitIsBriefAndRare`, `TestReadLimitsAllowMoreLatencyOnlyInAnOverloadedCluster`, and the old reads of `TestReadLimitOutlastsTheCongestion` | Deleted with [their mechanisms](retry-storm.md) | `TestTwoSilentRelaysTakeAThirdOfTheReadTimeout` requires exactly 3 attempts in the same time. The tests of blocked keys are unchanged. |
 | `TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads`, `TestReadLimitGrowsWithTheAnswerRateAndTheDistance` | They follow the new target latency. | The counts are still exact. |
-| `TestBlockOnSlowMachinesCausesNoRetryStorm` | It runs 64 simulated nodes instead of the hedging model. | One case must now pass. **A gap:** the model keeps the former read limit, so its overload cases test the clients against nodes that no longer exist. |
+| `TestBlockOnSlowMachinesCausesNoRetryStorm` | It runs 64 simulated nodes instead of the hedging model. | One case must now pass. |
 | `TestDeclinedHedgeDelaysLaterHedgesAndCostsNoRetry`, its JavaScript twin, and the traces | [Fewer attempts in a congestion](clients-in-a-congestion.md) | Each attempt's time is exact. No limit of the model's matrix changed. The trace of 635b69d5 kept its times and counts, and only its nodes differ. |
 | The seeds' check that a node refuses a flipped bit | It exempts the batches of retained values. | The node must then start, and the run's other checks apply. The queue's bounds are not exempt. |
 | The fixture and a third of the seeds skip the retention of values | They delete as early as before. | The other seeds and `feed_test.go` have the product's setting. `TestFeedKeepsSupersededValuesForExactlyItsRetention` fails if the queue never releases (run). |
@@ -378,7 +380,7 @@ A verdict that names no run comes from reading. An asterisk marks a change that 
 |---|---|
 | The harness's connections for each app, and those of the simulator's apps | A dial now always opens a real connection, so the nodes get more handshakes. Three tests replace two, and keep the abandoned exchange. |
 | `final_read`* of 50 s instead of 30 in `full-scale.yaml`, and its order | It is no promise's deadline. The same keys are read, an unknown write's key still after its resolution, and a timeout is still reported. |
-| The hedging model keeps a connection for 4 s | It follows the Go client, and no limit changed. |
+| The hedging model keeps a connection for 4 s, and races none to a known node* | Both follow the Go client, and no limit changed. `refusing-45` keeps its seed, but misses up to 7 reads on 4 of 12 seeds, against up to 30 on 8 before (run). No promise covers that case. |
 | `TestUnreachablePeerHasBoundedQueueAndLeavesNoTimer`, `FuzzHandleMessage`, the cluster fixtures | Fewer hellos, more kinds, and a check of the feed |
 | `TestRunningStoreNoticesModifiedFiles` | The sync establishes its premise, and no assertion changed. |
 | Four expected failures that became tests: a slow zone probe, probing by loss, the return of a zone, and a distant reader | The same schedules, seeds and limits, or more |

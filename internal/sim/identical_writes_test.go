@@ -58,6 +58,18 @@ func TestIdenticalWriteSucceedsWhileItsPageIsBlocked(t *testing.T) {
 	f.require(err == nil, "the identical write returned %v", err)
 }
 
+// drawDerivedFingerprint returns the fingerprint that via gives a write of another key without an ID.
+func (f *fixture) drawDerivedFingerprint(via wire.NodeID) uint64 {
+	request, proposals, result := f.NewPut(1, inlineSize).Request, f.holdProposals(via), new(future[api.WriteResult])
+	request.ID = wire.WriteID{}
+	sim.StartCall(f.Cluster, via, func(operations api.Operations, done func(api.WriteResult, error)) { operations.Write(request, done) }, result.complete)
+	fingerprint := f.waitForCommand(proposals).Body.(*wire.Write).Fingerprint
+	f.releaseMessages(proposals)
+	_, err := result.wait(f)
+	f.require(err == nil, "the write without an ID returned %v", err)
+	return fingerprint
+}
+
 // Two identical requests of one minute draw the same derived ID with a probability of 2^-24.
 func TestRequestWhoseDerivedIDIsTakenIsDecidedUnderAnother(t *testing.T) {
 	for _, isOverwritten := range []bool{false, true} {
@@ -65,6 +77,7 @@ func TestRequestWhoseDerivedIDIsTakenIsDecidedUnderAnother(t *testing.T) {
 		config.Tuning.LargeGroupSize = config.NodeCount + 1
 		f := startFixture(t, config)
 		first, via := f.NewPut(0, objectSize), f.getNonMembers()[0]
+		otherFingerprint := f.drawDerivedFingerprint(via)
 		request, proposals, second := first.Request, f.holdProposals(via), new(future[api.WriteResult])
 		request.ID = wire.WriteID{}
 		sim.StartCall(f.Cluster, via, func(operations api.Operations, done func(api.WriteResult, error)) { operations.Write(request, done) }, second.complete)
@@ -76,7 +89,7 @@ func TestRequestWhoseDerivedIDIsTakenIsDecidedUnderAnother(t *testing.T) {
 			if !isWrite || sent.from != otherNode {
 				return false
 			}
-			write.Fingerprint = held.Fingerprint ^ 1
+			write.Fingerprint = otherFingerprint
 			f.deliver(sent)
 			return true
 		})
