@@ -470,6 +470,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A part of another file made the next import of a file need `--reimport` | fixed | [unrelated-import-blocks-next-import](bug-unrelated-import-blocks-next-import.md) |
 | A node that was cut off reported its shards as down | fixed | [hot-shard-relays](hot-shard-relays.md#what-failed) |
 | A flood that moves between key ranges exceeds the load ratio | open, in whole or in part | [moving-hot-range](bug-moving-hot-range.md) |
+| The onset of a hot shard exceeds the load ratio at one member | open, in whole or in part | [hot-shard-onset-loads-one-member](bug-hot-shard-onset-loads-one-member.md) |
 | Reads waited for the syncs of undecided writes and seals | fixed, unless the leader is silent too | [slow-disks](slow-disks.md) |
 | Repeated recoveries prevented an election on slow disks | fixed | [repeated-recoveries-prevent-election](bug-repeated-recoveries-prevent-election.md) |
 | A reset fell back to the backup after a rotation among the lost nodes | fixed | [reset-after-rotation-among-lost-nodes](bug-reset-after-rotation-among-lost-nodes.md) |

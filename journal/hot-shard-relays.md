@@ -78,6 +78,9 @@ The last four columns are ratios of the busiest node to the mean.
 | 4,096 | Absent keys; 201 | `1ced50a` | 0 | 48; 371 ms | 3.82 | 2.97 | 3.66 | 25 |
 | 4,096 | Stored values; 202 | `de12d3f` | 0 | 62; 444 ms | 3.60 | 2.68 | 3.27 | 18 |
 | 4,096 | One page; 203 | `5d2a9b8` | 0 | 48; 348 ms | 3.05 | 2.91 | 4.94 | 40 |
+| 4,096 | Absent keys; 301 | Just before `00cef84a` | 0 | 55; 431 ms | [**4.65**](bug-hot-shard-onset-loads-one-member.md) | 3.28 | 3.78 | 22 |
+| 4,096 | Stored values; 302 | `00cef84a` | 0 | 58; 378 ms | 3.33 | 2.48 | 3.25 | 15 |
+| 4,096 | One page; 303 | `00cef84a` | 0 | 51; 368 ms | 3.63 | 3.30 | 3.86 | 25 |
 | 2,048 | One page; 205 | `de12d3f` | 0 | 72; 1,018 ms | **19.97** | 20.15 | 4.63 | 28 |
 | 2,048 | Moving page; 204 | `de12d3f` | 0 | 208; 846 ms | **13.93** | 4.12 | 3.00 | 22 |
 | 2,048 | The same | With the rule for moving reads | 0 | 89; 838 ms | **12.94** | 3.76 | 3.29 | 20 |

@@ -122,5 +122,7 @@ Its burst is twice that, and A9 was 8 to 28%, against 92 to 148% of the lower ca
 | Before | 608 to 651 packets a second | 1,466 to 1,600 | 1,008 to 1,130 | 270 to 1,282 |
 | After | 615 to 644 | 846 to 928 | 775 to 816 | 0 |
 
+Healthy hosts pay little. In `TestMeasureDatagrams` at 256 nodes, on two seeds, the p99.9 at the block's onset was 227 and 247 ms before, and 238 and 269 ms after.
+
 **The aim of no more packets is missed,** by a quarter, and by half in the first seconds. About a quarter of the added datagrams are offloads and page fetches that the healthy phase precedes. The rest are hedges and pings.
 [A network that is half full](bug-retry-storm-on-slow-machines.md#open) still collapses.

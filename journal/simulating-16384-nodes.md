@@ -34,9 +34,20 @@ It has 600,000 reads and 20,000 writes a second. It preceded the packed pages, a
 
 The test counts a request only once it has ended, so those that were running at the end of a phase are missing.
 
+The same command at `00cef84a`, after [the changes for slow machines](retry-storm.md), took 44 minutes:
+
+| Phase of 2 s | Reads, failed | p99.9 | Slowest | Writes, failed | Slowest | Peer requests a second: mean, busiest node |
+|---|---|---|---|---|---|---|
+| Cold start | 1,182,756, 1 | 390 ms | 825 ms | 37,590, 0 | 0.4 s | 138, 3,006 |
+| Normal | 1,183,929, 0 | 81 ms | 122 ms | 37,441, 0 | 0.6 s | 130, 902 |
+| 10% blocked | 1,175,775, 0 | 281 ms | 952 ms | 36,738, 0 | 1.8 s | 131, 844 |
+| 10% flooded | 1,178,117, 0 | 224 ms | 703 ms | 37,392, 0 | 1.6 s | 160, 942 |
+
+The failed read is not traced. It had one attempt, and ended before its timeout, so a client would have repeated it.
+
 ## What it leaves open
 
-- **A3 is not established.** With the 37 client reads a second, the busiest node has 4.5 to 5.8 times the mean, and 19 times in the cold start. The gate's window is 10 s and these are 2 s.
+- **A3 is not established.** With the 37 client reads a second, the busiest node had 4.5 to 5.8 times the mean, and 19 times in the cold start. The second run had 5.0 to 5.6, and 17. The gate's window is 10 s and these are 2 s.
   Most of that node's requests are single reads. Probably it was a relay of the hottest keys, which changes every 100 ms, or a member before coordinators knew those keys to be hot. That was not traced.
 - A cold start still compares each node with each shard twice. The first 5 s took 61 million events, against 8 million at 4,096 nodes.
 - Only 2 of 512 shards had a large state, and it had half of the keys of a real one. So the run says nothing about A6. [maintenance-bytes.md](maintenance-bytes.md#four-times-the-writes) does.

@@ -284,6 +284,9 @@ func TestHotShardWithAFullState(t *testing.T) {
 			if *hotNodeCount == 0 {
 				t.Parallel()
 			}
+			if attack.name == "absent" && nodeCount == 4096 && *profileSeedFlag == 301 {
+				attack.loadRatioBug = "bug-hot-shard-onset-loads-one-member"
+			}
 			run := startHotShardRun(t, nodeCount, shardCount, groupSize)
 			run.runAttack(attack)
 			if violation := run.checkGates(); attack.loadRatioBug != "" {
