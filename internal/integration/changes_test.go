@@ -67,6 +67,23 @@ func (c *bulkCluster) startFollowingChanges(outputName string, arguments ...stri
 	return startConfiguredProcess(c.T, func(command *exec.Cmd) { command.Stdout = output }, arguments...)
 }
 
+func TestSecondProcessCannotUseACursorFile(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	first := cluster.startFollowingChanges("output")
+	waitUntil(t, "the first cursor", func() bool {
+		_, err := os.Stat(cluster.getPath("cursor"))
+		return err == nil
+	})
+	requireNoError(t, os.Symlink(cluster.getPath("cursor"), cluster.getPath("link")))
+	for _, name := range []string{"cursor", "link"} {
+		cluster.requireRun(1, `another "shiftkv changes" is using`, "changes", "--cursor-file", cluster.getPath(name))
+	}
+	requireNoError(t, first.command.Process.Kill())
+	<-first.exited
+	cluster.requireChanges(newMirror(), 0)
+}
+
 func TestChangesFollowWritesImportsAndRestores(t *testing.T) {
 	t.Parallel()
 	cluster, values, m := startBulkCluster(t, 3), generateValues(1500), newMirror()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 	"golang.org/x/text/transform"
 
 	"github.com/jorvik-press/shiftkv/client"
@@ -52,6 +53,11 @@ After a crash, the next run repeats the last lines. If the cursor has expired, t
 		if printer.cursorPath, err = resolveCursorPath(printer.cursorPath); err != nil {
 			return err
 		}
+		lock, err := lockCursorFile(printer.cursorPath)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, lock.Close()) }()
 		if options.Cursor, err = readCursorFile(printer.cursorPath); err != nil {
 			return err
 		}
@@ -86,6 +92,25 @@ func resolveCursorPath(path string) (string, error) {
 		return target, nil
 	}
 	return path, nil
+}
+
+// lockCursorFile returns a file whose Close releases the lock. It is a separate one, because each save replaces the cursor file.
+func lockCursorFile(path string) (*os.File, error) {
+	// A path that is refused gets no lock file.
+	if _, err := readCursorFile(path); err != nil {
+		return nil, err
+	}
+	lock, err := os.OpenFile(path+".lock", os.O_RDWR|os.O_CREATE, 0o644)
+	if err != nil {
+		return nil, fmt.Errorf("lock --cursor-file: %w", err)
+	}
+	switch err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
+	case errors.Is(err, unix.EWOULDBLOCK):
+		return nil, errors.Join(fmt.Errorf(`another "shiftkv changes" is using --cursor-file %s`, path), lock.Close())
+	case err != nil:
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", lock.Name(), err), lock.Close())
+	}
+	return lock, nil
 }
 
 // readCursorFile returns an empty cursor only if the file does not exist. An empty file may be a damaged one, and a

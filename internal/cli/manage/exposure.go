@@ -91,8 +91,9 @@ func (s *session) pollExposure(ctx context.Context, watch relayoutWatch) (state 
 func newExposureCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "exposure --cutoff TIME",
-		Short: "Certify that nothing is where it was at a recorded cutoff",
-		Long: `Certify that no group and no copy is where it was at the cutoff. It changes nothing.
+		Short: "Certify that no group or current key is where it was at a recorded cutoff",
+		Long: `Certify that no group and no copy of a current key is where it was at the cutoff. It changes nothing.
+It does not cover the change feed's earlier changes, which stay until they expire.
 
 "shiftkv offboard" and "shiftkv relocation start" record a cutoff and print it. The verdict follows from the
 order of events, so no wrong clock can change it. Any other time gets only an advisory age, at once.
@@ -146,8 +147,13 @@ func (s *session) printExposure(state exposure, isJSON bool) (err error) {
 	case state.IsExposed:
 		_, err = fmt.Fprintln(s.output, state.describeProgress())
 	default:
-		_, err = fmt.Fprintf(s.output, "Nothing is where it was at %s.\n", formatCutoff(state.Cutoff))
+		err = s.printCertifiedCutoff(state.Cutoff)
 	}
+	return err
+}
+
+func (s *session) printCertifiedCutoff(cutoff time.Time) error {
+	_, err := fmt.Fprintf(s.output, "Nothing is where it was at %s, except the change feed's earlier changes, which stay until they expire.\n", formatCutoff(cutoff))
 	return err
 }
 

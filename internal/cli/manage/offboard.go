@@ -3,7 +3,6 @@ package manage
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +28,8 @@ func newOffboardCommand() *cobra.Command {
      List the other tokens and nodes that they may control, each of which needs a decision.
   3. Replace the key of every node, while the data moves.
   4. Move again what was placed under the old keys, and wait until nothing is exposed.
+
+The change feed's earlier changes do not move. Until they expire, that person can stall a consumer that needs them.
 
 --dry-run lists the tokens and the decisions, and changes nothing. The exit code is 0 once all of it is
 complete and no decision is open, and otherwise 2. To continue, run it again. Once your token has been
@@ -112,8 +113,7 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 	if err := errors.Join(err, incomplete); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(s.output, "Nothing is where it was at %s.\n", formatCutoff(cutoff))
-	return err
+	return s.printCertifiedCutoff(cutoff)
 }
 
 // checkNoOldKeys covers the nodes that were added during the offboarding, each of which replaces its key before it joins.
