@@ -28,8 +28,8 @@ An object of an earlier format has a random bit there, and so may stay for an ho
 
 ## Imports
 
-A swap had only the hashes of its keys. A segment written by the importer would have needed rows out of order, and one for each small request.
-So the swap carries its records, and one path serves writes, imports and restores. An import of 60,000 keys of 1 KB, in three alternating runs of c4a8c1ae and 1783f086 on an idle machine:
+A swap had only the hashes of its keys. A segment written by the importer needs rows out of order, and would add one for each small request.
+So at first every swap carried its records, and one path served writes, imports and restores. An import of 60,000 keys of 1 KB, in three alternating runs of c4a8c1ae and 1783f086 on an idle machine:
 
 | Nodes | Duration, s | CPU time of the nodes, s | Bytes on loopback, MB |
 |---|---|---|---|
@@ -44,6 +44,23 @@ A value of up to 128 bytes has no object, so the swap and a segment each repeat 
 | 522e363c | 23.7, 20.7, 19.8 | 20.4, 12.5, 8.7 | 160 to 178 | 295 to 306 |
 
 A profile showed no single cause: appending to the change log took 6% of the CPU time. Three such imports in a row raised the peak RSS to 228 MiB.
+The cost followed the bytes: the nodes allocated 10 GB, because each record was copied through the log, the tail, the snapshots of the tail and a segment.
+
+| Option | Verdict |
+|---|---|
+| Fewer allocations on that path | Not built. The bytes would still cross the network and Pebble, which took most of the time. |
+| A change refers to the page | Not built. It would keep 16 KiB for a swap of one key, and need a row for each page. |
+| **From 256 KiB on, the importer stores the segment, and the swap has its reference** | Adopted. Rows may then follow changes of the tail, so a reply and a run of the keeper end where the other kind begins. Smaller swaps keep their records, which limits the rows. |
+
+The same import, in three alternating runs on a busy machine:
+
+| | CPU time of the nodes, s | Duration, s | Peak RSS of a node, MiB | Disk of a node, MiB |
+|---|---|---|---|---|
+| bbe4acc0, without the feed | 10.5, 10.3, 10.7 | 9.1, 8.0, 6.9 | 105 to 112 | 171 to 172 |
+| dbbab962, records in the swap | 24.5, 24.2, 25.4 | 13.9, 10.2, 11.2 | 170 to 185 | 292 to 298 |
+| Segments by the importer | 14.2, 16.1, 16.7 | 9.8, 8.0, 13.0 | 172 to 182 | 284 to 287 |
+
+Most of the remainder is the transfer and the storage of the second copy. The guess that the tail caused the RSS was wrong.
 
 ## A new cursor
 

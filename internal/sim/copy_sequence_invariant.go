@@ -106,6 +106,9 @@ func (c *copySequenceChecker) listReferences(command *wire.Command, state *index
 			references = append(references, &body.Segments[index].Object)
 		}
 	case *wire.Swap:
+		if body.ImportedSegment != nil {
+			references = append(references, &body.ImportedSegment.Object)
+		}
 		for _, row := range body.NewPages {
 			references, records = append(references, &row.Object), append(records, c.readPage(&row)...)
 		}

@@ -27,6 +27,7 @@ func (s *scenario) addFeed(random *rand.Rand) {
 	s.Config.Settings.FeedRetention = drawElement(random, time.Second, 4*time.Second, time.Hour, time.Hour)
 	s.Config.Tuning.SegmentSize = drawElement(random, 256, 1<<10, 8<<10)
 	s.Config.Tuning.SkipsValueRetention = random.IntN(3) == 0
+	s.Config.Tuning.ImportSegmentSize = drawElement(random, 0, 1, 200)
 }
 
 // startSeedConsumers starts one consumer with the workload, and one when the cluster has keys. Past the bound, no promise holds.

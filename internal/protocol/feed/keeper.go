@@ -87,14 +87,12 @@ func (k *keeper) findExpiredChanges(log *index.ChangeLog) (expiredSequence uint6
 	}
 	// One wrong clock must not expire the feed.
 	isExpired := k.endpoint.HasClusterTime()
-	inspect := func(sequence uint64, changedAt wire.Timestamp) bool {
+	log.AscendTimes(func(sequence uint64, changedAt wire.Timestamp) bool {
 		if isExpired = isExpired && changedAt.IsOutsideRetention(now, retention); isExpired {
 			expiredSequence, isOverdue = sequence, isOverdue || changedAt.IsOutsideRetention(now, retention+retention/expirySlackDivisor)
 		}
 		return isExpired
-	}
-	log.AscendSegments(0, func(segment wire.Segment) bool { return inspect(segment.LastSequence, segment.LastTime) })
-	log.AscendTail(0, func(change wire.Change) bool { return inspect(change.Sequence, change.Time) })
+	})
 	return expiredSequence, isOverdue
 }
 
@@ -111,8 +109,9 @@ func (k *keeper) hasTurn(state *index.State, isLeader bool) bool {
 	return members[turn%uint64(len(members))] == k.endpoint.Self && elapsed < uint64((turnDuration-turnMargin).Milliseconds())
 }
 
-// selectRuns returns the oldest changes of the tail, in runs that each fill a segment. They end before the first fresh
-// value that is still current, because a value offload will store that anyway, unless the tail is too long to wait.
+// selectRuns returns the oldest changes of the tail, in runs that each fill a segment or reach that of an import. They
+// end before the first fresh value that is still current, because a value offload will store that anyway, unless the
+// tail is too long to wait.
 func (k *keeper) selectRuns(state *index.State, isLeader bool) (runs [][]wire.Change) {
 	log := state.GetChangeLog()
 	segmentSize, remainingSize := k.segmentSize*min(maxSizeFactor, 1+log.GetSegmentCount()/rowsPerSizeStep), log.GetTailSize()
@@ -131,7 +130,7 @@ func (k *keeper) selectRuns(state *index.State, isLeader bool) (runs [][]wire.Ch
 				return false
 			}
 		}
-		if run, runSize = append(run, change), runSize+index.GetChangeSize(&change); runSize >= segmentSize {
+		if run, runSize = append(run, change), runSize+index.GetChangeSize(&change); runSize >= segmentSize || log.IsBeforeSegment(change.Sequence) {
 			runs, run, runSize, remainingSize = append(runs, run), nil, 0, remainingSize-runSize
 		}
 		return len(runs) < maxSegmentsPerUpdate && remainingSize >= segmentSize
@@ -139,11 +138,11 @@ func (k *keeper) selectRuns(state *index.State, isLeader bool) (runs [][]wire.Ch
 	return runs
 }
 
-// listOldestChanges returns the start of the tail, until it reaches size bytes.
+// listOldestChanges returns the start of the tail, until it reaches size bytes or a segment.
 func listOldestChanges(log *index.ChangeLog, size int) (changes []wire.Change) {
 	log.AscendTail(0, func(change wire.Change) bool {
 		changes, size = append(changes, change), size-index.GetChangeSize(&change)
-		return size > 0
+		return size > 0 && !log.IsBeforeSegment(change.Sequence)
 	})
 	return changes
 }

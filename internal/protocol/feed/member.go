@@ -45,11 +45,18 @@ func listChanges(state *index.State, request *wire.ChangesRequest) *wire.Changes
 	prefixes, remainingSize := request.Prefixes.GetPrefixes(), min(int(request.MaxSize), maxReplySize)
 	hasRoom := func() bool { return remainingSize > 0 && len(reply.Segments) < maxReplySegmentCount }
 	log.AscendSegments(position.Sequence, func(segment wire.Segment) bool {
+		if segment.FirstSequence > reply.LastSequence+1 {
+			return false
+		}
 		reply.Segments, reply.LastSequence, remainingSize = append(reply.Segments, segment), segment.LastSequence, remainingSize-int(segment.Object.Size)
 		return hasRoom()
 	})
 	if hasRoom() {
-		log.AscendTail(position.Sequence, func(change wire.Change) bool {
+		log.AscendTail(reply.LastSequence, func(change wire.Change) bool {
+			if change.Sequence > reply.LastSequence+1 {
+				// The next reply starts with the segment in between.
+				return false
+			}
 			if reply.LastSequence = change.Sequence; wire.HasAnyPrefix(change.Record.Key, prefixes) {
 				reply.Changes, remainingSize = append(reply.Changes, change), remainingSize-index.GetChangeSize(&change)
 			}

@@ -112,7 +112,7 @@ func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
 // applySwapOnce records the result of a swap that imports keys. Its proposer tries again after a rejection,
 // so a duplicate of a swap that was applied must never look rejected, nor the reverse.
 func (s *State) applySwapOnce(swap *wire.Swap, command *wire.Command, effect *Effect) wire.Status {
-	if len(swap.NewPages) == 0 || len(swap.OldSeeds) == 0 {
+	if len(swap.NewPages) == 0 || len(swap.OldSeeds) == 0 || swap.ImportedSegment != nil && len(swap.ImportedKeys) == 0 {
 		return wire.StatusMalformed
 	}
 	if len(swap.ImportedKeys) == 0 {
@@ -131,7 +131,12 @@ func (s *State) applySwapOnce(swap *wire.Swap, command *wire.Command, effect *Ef
 	if !s.results.HasRoom(command.Token) || s.changes.GetTailSize() > MaxTailSize/2 {
 		return wire.StatusFull
 	}
-	return s.recordResult(wire.WriteRecord{ID: swapID, Status: s.applySwap(swap, command, effect)}).Status
+	status := s.applySwap(swap, command, effect)
+	if status != wire.StatusApplied && swap.ImportedSegment != nil {
+		// The recorded result rejects every duplicate too.
+		effect.Superseded = append(effect.Superseded, &swap.ImportedSegment.Object)
+	}
+	return s.recordResult(wire.WriteRecord{ID: swapID, Status: status}).Status
 }
 
 // applySwap replaces pages. A seed never returns to the table, so equal seeds mean an equal key range.
@@ -148,6 +153,9 @@ func (s *State) applySwap(swap *wire.Swap, command *wire.Command, effect *Effect
 		return wire.StatusOutdated
 	}
 	if slices.ContainsFunc(swap.NewPages, func(page wire.Page) bool { return page.RecordCount > 0 && page.OldestEpoch < s.Watermark }) {
+		return wire.StatusBelowWatermark
+	}
+	if swap.ImportedSegment != nil && swap.ImportedSegment.OldestEpoch < s.Watermark {
 		return wire.StatusBelowWatermark
 	}
 	isImport := len(swap.ImportedKeys) > 0

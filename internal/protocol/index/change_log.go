@@ -19,9 +19,10 @@ const (
 
 // ChangeLog numbers the changes of a shard's keys, and retains the newest for the change feed and for watches.
 //
-// The segments and then the tail hold consecutive changes that end at sequence, so a reader finds either every change
-// after a position, or that some have expired. A version cannot serve as that position: an import commits a version
-// that it took from an earlier view. The window ends at sequence too, whatever has left the tail.
+// The segments and the tail together hold consecutive changes that end at sequence, each once, so a reader finds either
+// every change after a position, or that some have expired. The segment of an import may follow changes of the tail. A version
+// cannot serve as that position: an import commits a version that it took from an earlier view. The window ends at
+// sequence too, whatever has left the tail.
 type ChangeLog struct {
 	sequence uint64
 	// segments is indexed by LastSequence.
@@ -95,12 +96,17 @@ func (l *ChangeLog) GetTailSize() int { return l.tailSize }
 func (l *ChangeLog) GetSegmentCount() int { return l.segments.getCount() }
 
 // GetTailStart returns the sequence of the first change of the tail, or else of the next change.
-func (l *ChangeLog) GetTailStart() uint64 { return l.sequence + 1 - uint64(l.tail.getCount()) }
+func (l *ChangeLog) GetTailStart() uint64 {
+	if oldest, exists := l.tail.getOldest(); exists {
+		return oldest.Sequence
+	}
+	return l.sequence + 1
+}
 
 // GetExpiredSequence returns the sequence after which the log has every change.
 func (l *ChangeLog) GetExpiredSequence() uint64 {
 	if oldest, exists := l.segments.getOldest(); exists {
-		return oldest.FirstSequence - 1
+		return min(oldest.FirstSequence, l.GetTailStart()) - 1
 	}
 	return l.GetTailStart() - 1
 }
@@ -113,6 +119,43 @@ func (l *ChangeLog) AscendSegments(sequence uint64, visit func(wire.Segment) boo
 // AscendTail visits the changes of the tail after sequence, until visit returns false. It must not modify their values.
 func (l *ChangeLog) AscendTail(sequence uint64, visit func(wire.Change) bool) {
 	l.tail.ascendItems(sequence+1, visit)
+}
+
+// IsBeforeSegment reports that a segment starts with the change after sequence.
+func (l *ChangeLog) IsBeforeSegment(sequence uint64) bool {
+	return l.findNextSegmentStart(sequence) == sequence+1
+}
+
+// findNextSegmentStart returns the FirstSequence of the oldest segment with a change after sequence, or else the maximum.
+func (l *ChangeLog) findNextSegmentStart(sequence uint64) uint64 {
+	start := uint64(math.MaxUint64)
+	l.AscendSegments(sequence, func(next wire.Segment) bool {
+		start = next.FirstSequence
+		return false
+	})
+	return start
+}
+
+// AscendTimes visits the last change of each segment, and each change of the tail, in order, until visit returns false.
+func (l *ChangeLog) AscendTimes(visit func(sequence uint64, changedAt wire.Timestamp) bool) {
+	previous, continues := uint64(0), true
+	visitTailBefore := func(end uint64) {
+		l.AscendTail(previous, func(change wire.Change) bool {
+			if change.Sequence >= end {
+				return false
+			}
+			continues = visit(change.Sequence, change.Time)
+			return continues
+		})
+	}
+	l.AscendSegments(0, func(segment wire.Segment) bool {
+		visitTailBefore(segment.FirstSequence)
+		previous, continues = segment.LastSequence, continues && visit(segment.LastSequence, segment.LastTime)
+		return continues
+	})
+	if continues {
+		visitTailBefore(math.MaxUint64)
+	}
 }
 
 func (l *ChangeLog) getHashSum() uint64 {
@@ -172,27 +215,51 @@ func (l *ChangeLog) appendSwap(swap *wire.Swap, command *wire.Command, effect *E
 		l.window = newSequenceTable[wire.ChangedKey]()
 		l.sequence++
 	}
+	if swap.ImportedSegment != nil {
+		l.appendSegment(*swap.ImportedSegment, swap.ImportedKeys, command.ProposedAt, effect)
+	}
 	for _, record := range swap.ImportedRecords {
 		l.appendChange(wire.Change{Record: record, Token: command.Token, Time: command.ProposedAt}, effect)
 	}
 }
 
-func (l *ChangeLog) appendChange(change wire.Change, effect *Effect) {
-	// Times ascend across leaders. A greater step is the correction of a wrong clock, whose time must not persist.
-	if previous, _ := l.window.getNewest(); previous.Time <= change.Time.Add(wire.MaxClockSkew) {
-		change.Time = max(change.Time, previous.Time)
+// appendSegment takes the segment of an import, which has one change for each of keys.
+func (l *ChangeLog) appendSegment(segment wire.Segment, keys []wire.KeyHash, proposedAt wire.Timestamp, effect *Effect) {
+	segment.FirstSequence, segment.LastTime = l.sequence+1, l.getChangeTime(proposedAt)
+	for _, key := range keys {
+		l.appendKey(key, segment.LastTime)
 	}
-	l.sequence++
+	segment.LastSequence = l.sequence
+	l.storeSegment(segment)
+	l.trimSegments(effect)
+}
+
+func (l *ChangeLog) appendChange(change wire.Change, effect *Effect) {
+	change.Time = l.getChangeTime(change.Time)
+	l.appendKey(wire.HashKey(change.Record.Key), change.Time)
 	change.Sequence = l.sequence
 	l.storeChange(change)
-	l.storeChangedKey(wire.ChangedKey{Sequence: change.Sequence, Key: wire.HashKey(change.Record.Key), Time: change.Time})
-	l.window.deleteOldestWhile(func(oldest wire.ChangedKey) bool {
-		count := l.window.getCount()
-		return count > maxWindowCount || count > minWindowCount && oldest.Time.Add(windowDuration) < change.Time
-	})
 	for l.tailSize > MaxTailSize {
 		l.expireChanges(l.GetTailStart(), effect)
 	}
+}
+
+// getChangeTime makes times ascend across leaders. A greater step is the correction of a wrong clock, whose time must not persist.
+func (l *ChangeLog) getChangeTime(proposedAt wire.Timestamp) wire.Timestamp {
+	if previous, _ := l.window.getNewest(); previous.Time <= proposedAt.Add(wire.MaxClockSkew) {
+		return max(proposedAt, previous.Time)
+	}
+	return proposedAt
+}
+
+// appendKey advances the sequence and the window by one change.
+func (l *ChangeLog) appendKey(key wire.KeyHash, changedAt wire.Timestamp) {
+	l.sequence++
+	l.storeChangedKey(wire.ChangedKey{Sequence: l.sequence, Key: key, Time: changedAt})
+	l.window.deleteOldestWhile(func(oldest wire.ChangedKey) bool {
+		count := l.window.getCount()
+		return count > maxWindowCount || count > minWindowCount && oldest.Time.Add(windowDuration) < changedAt
+	})
 }
 
 // replaceValues takes the records of a value offload, by their versions.
@@ -259,7 +326,7 @@ func (l *ChangeLog) applyUpdate(update *wire.FeedUpdate, floors feedFloors, effe
 		case isPlacementValid && hasRow && index < len(update.ReplacedSeeds) && row.Object.Seed == update.ReplacedSeeds[index]:
 			l.storeSegment(segment)
 			effect.Superseded = append(effect.Superseded, new(row.Object))
-		case isPlacementValid && segment.FirstSequence == l.GetTailStart() && segment.FirstSequence <= segment.LastSequence && segment.LastSequence <= l.sequence:
+		case isPlacementValid && l.isTailPrefix(segment.FirstSequence, segment.LastSequence):
 			l.storeSegment(segment)
 			l.trimTail(segment.LastSequence)
 		default:
@@ -267,6 +334,15 @@ func (l *ChangeLog) applyUpdate(update *wire.FeedUpdate, floors feedFloors, effe
 		}
 	}
 	l.expireChanges(update.ExpiredSequence, effect)
+	l.trimSegments(effect)
+}
+
+// isTailPrefix reports that the tail starts with every change from first to last.
+func (l *ChangeLog) isTailPrefix(first, last uint64) bool {
+	return first == l.GetTailStart() && first <= last && last <= l.sequence && last < l.findNextSegmentStart(first)
+}
+
+func (l *ChangeLog) trimSegments(effect *Effect) {
 	for l.segments.getCount() > MaxSegmentCount {
 		oldest, _ := l.segments.getOldest()
 		l.expireChanges(oldest.LastSequence, effect)

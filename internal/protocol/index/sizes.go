@@ -20,6 +20,9 @@ const (
 	DefaultFreshBudget = 240 << 10
 	// DefaultSegmentSize lets a segment of the change feed travel in datagrams.
 	DefaultSegmentSize = 64 << 10
+	// DefaultImportSegmentSize is the least size of the changes for which a swap has a segment of its own. Smaller ones
+	// would fill the segment table too early.
+	DefaultImportSegmentSize = 256 << 10
 	// MaxFeedCopyCount is the number of a value's copies that an insider cannot locate. A segment has no others.
 	MaxFeedCopyCount = 8
 	// DefaultResultRetention keeps a result for 15 minutes from the time in its ID, even if every clock jumps ahead.

@@ -39,6 +39,8 @@ var errSwapRejected = errors.New("the swap was rejected")
 type Config struct {
 	PageSize        int
 	InlineValueSize int
+	// ImportSegmentSize is the size of a swap's imported records from which a segment replaces them.
+	ImportSegmentSize int
 	// RecentBudget, unless zero, replaces the size of recent at which a leader flushes.
 	RecentBudget int
 	// FreshBudget is the size of the fresh values in recent at which a leader settles the oldest.
@@ -204,15 +206,20 @@ func (r *rewrite) swapPages(done func(error)) {
 	m, shard := r.maintainer, r.view.Shard
 	runs := page.SplitRecords(r.records, m.config.PageSize)
 	r.swap.NewPages = make([]wire.Page, len(runs))
-	rpc.RunParallel(len(runs), r.parallelism, func(run int, done func(error)) {
+	storeRun := func(run int, done func(error)) {
 		row := &r.swap.NewPages[run]
 		if row.Start = r.view.Pages[0].Start; run > 0 {
 			previous := runs[run-1]
 			row.Start = page.GetShortestSeparator(previous[len(previous)-1].Key, runs[run][0].Key)
 		}
 		r.storePage(row, runs[run], done)
-	}, func(err error) {
+	}
+	steps := []func(func(error)){r.storeImportSegment, func(done func(error)) { rpc.RunParallel(len(runs), r.parallelism, storeRun, done) }}
+	rpc.RunParallel(len(steps), len(steps), func(step int, done func(error)) { steps[step](done) }, func(err error) {
 		if err != nil {
+			if segment := r.swap.ImportedSegment; segment != nil {
+				m.objects.DeleteLater(shard, &segment.Object)
+			}
 			m.objects.DeleteLater(shard, r.listNewObjects()...)
 			done(err)
 			return

@@ -76,6 +76,8 @@ type Swap struct {
 	MergedSeedPrefixes []uint64
 	// ImportedRecords has the record or the tombstone of each of ImportedKeys, for the change feed.
 	ImportedRecords []Record
+	// ImportedSegment, unless nil, has them instead. The state machine sets its sequences and its time.
+	ImportedSegment *Segment
 }
 
 // CatalogChange stores Records in the system shard, under one new version.

@@ -14893,8 +14893,8 @@ func (z *SurvivorRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OldSeeds)))
 	for za0001 := range z.OldSeeds {
 		o = msgp.AppendBytes(o, (z.OldSeeds[za0001])[:])
@@ -14943,6 +14943,15 @@ func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.ImportedRecords[za0010].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "ImportedRecords", za0010)
+			return
+		}
+	}
+	if z.ImportedSegment == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ImportedSegment.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportedSegment")
 			return
 		}
 	}
@@ -15249,6 +15258,25 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ImportedSegment = nil
+		} else {
+			if z.ImportedSegment == nil {
+				z.ImportedSegment = new(Segment)
+			}
+			bts, err = z.ImportedSegment.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportedSegment")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15263,7 +15291,7 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Swap) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.OldSeeds) * (16 * (msgp.ByteSize))) + msgp.ArrayHeaderSize
+	s = 3 + msgp.ArrayHeaderSize + (len(z.OldSeeds) * (16 * (msgp.ByteSize))) + msgp.ArrayHeaderSize
 	for za0003 := range z.NewPages {
 		s += z.NewPages[za0003].Msgsize()
 	}
@@ -15274,6 +15302,11 @@ func (z *Swap) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize + (len(z.MergedSeedPrefixes) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0010 := range z.ImportedRecords {
 		s += z.ImportedRecords[za0010].Msgsize()
+	}
+	if z.ImportedSegment == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ImportedSegment.Msgsize()
 	}
 	return
 }

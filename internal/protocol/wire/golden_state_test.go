@@ -92,6 +92,9 @@ func (s *commandScript) drawSwap(key string) *wire.Swap {
 	if s.IntN(2) == 0 {
 		swap.ImportedKeys, swap.ImportID, swap.ImportRun = []wire.KeyHash{wire.HashKey(key)}, s.drawID(), []wire.WriteID{s.run, s.run, {}}[s.IntN(3)]
 		swap.ImportedRecords = []wire.Record{{Key: key, Version: swap.Version + 1}}
+		if s.IntN(2) == 0 {
+			swap.ImportedRecords, swap.ImportedSegment = nil, &wire.Segment{Object: *s.drawReference(), OldestEpoch: s.state.Epoch}
+		}
 	}
 	return swap
 }
