@@ -10,6 +10,8 @@ Each `bug-*.md` file describes one bug. The other files record design decisions 
 
 [Watches](watches.md) compares the ways in which a node can learn of changes, and measures their cost.
 
+[Maintenance bytes](maintenance-bytes.md) divides A6 into its parts, and shows why the busiest node has no margin.
+
 [Probing across sites](probing-across-sites.md) shows why a read of one round trip must reveal something, and how a group notices.
 
 The tables give the state of every reported bug. An impossible fix has its argument in the linked file.

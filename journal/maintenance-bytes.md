@@ -159,3 +159,66 @@ Nothing was built, because no simple change is left. The figures are calculated.
 | An epoch of 120 s | About 430 KB/s, which misses too. |
 
 A new run of the uniform case gave 519 KB/s: 207 for rotation and 300 for flushes. That is 4.2 Mbit/s, and the writes' own appends bring a node about 230 KB/s at that rate. With the change feed, it is 535 KB/s, and 230 at the normal rate. More nodes are the remedy that exists: 16,384 meet the gate with five times the keys.
+
+## The busiest node
+
+Every figure above is that of the mean node, and A6 counts the busiest. On 4,096 real nodes with 50 million keys, those were 75 and 239 KB/s. With 200 million keys and the changes below, they were 110 and 248. Both runs were invalid.
+
+### The parts
+
+`TestMaintenanceBytes` now counts each page with the references of the real cluster, because its filler was larger and its node IDs are shorter. The parts of a state are from one captured transfer.
+Each column is one seed with uniform writes, after the two changes below.
+
+| KB/s at the mean node | 5,000 writes a second | 20,000 |
+|---|---|---|
+| Page table | 31 (1.61 MB) | 31 (1.59 MB) |
+| `recent`, with 0.2 to 0.3 MB of fresh values | 42 (2.19 MB) | 82 (4.27 MB) |
+| Write results | 18 (0.94 MB) | 71 (3.68 MB) |
+| Change log | 1 (0.07 MB) | 1 (0.06 MB) |
+| Entries after the snapshot, and any repeated pieces | 3 | 18 |
+| Flushed pages | 73 | 191 |
+| Copies of values and segments, replies and proposals | 24 | 91 |
+| Relocation (calculated) | 11 | 11 |
+| Total | 204 | 496 |
+
+At four times the writes, the last three parts are 293 KB/s, and reach all nodes evenly. So no change of the rotation can meet the gate there.
+A leader receives a further 26 or 95 KB/s of replies and proposals, and a node leads 3% of the time.
+
+### Each change alone
+
+The sizes are of the captured states in each encoding, and of the page of `BenchmarkFindRecord`. The rates are calculated from them.
+
+| Change | Size | KB/s less at the mean node, at the two rates |
+|---|---|---|
+| **A change of the tail omits a record that `recent` has.** A loaded state then also keeps one copy of each fresh value, not two. | A state of 5.33 MB loses 246 KB, and one of 10.35 MB 329. | 5; 6 |
+| **The IDs of holders have 12 bits at 4,096 nodes, not 16**, in pieces, segments and pages. | Those states lose 275 and 414 KB, and a page of 8,792 bytes 490. | 10; 19 |
+
+So the earlier code has 218 and 522 KB/s by this method. The rest of the difference from 230 and 535 is the method's.
+A lookup in a page took 0.82 to 1.01 µs against 0.59 to 1.27, in three alternating runs on a busy machine.
+
+### States at the busiest node
+
+A model draws 129 groups of 37 from 4,096 nodes, each every 45 to 75 s, without faults. The mean node receives 2.3 states in 2 minutes, and 11.5 in 10. Each row is the mean of ten seeds.
+A node's **debt** rises by one for each state, and falls with every rotation in the cluster, by a factor times the mean node's share of it.
+
+| A node comes last with | Most states in 2 minutes | In 10 minutes | Nodes that come last |
+|---|---|---|---|
+| No limit | 9.7 | 25.5 | None |
+| **3 groups, as built** | 6.3 | 20.6 | 10.3% |
+| Also a debt of 4, with a factor of 1.25 | 6.0 | 18.4 | 11.0% |
+| Also a debt of 4, with a factor of 1.1 | 6.1 | 17.0 | 13.9% |
+| Also a debt of 3, with a factor of 1.1 | 6.0 | 16.0 | 18.1% |
+| 2 groups | 5.0 | 16.9 | 37.9% |
+
+So the busiest node has 1.8 times the mean rotation over 10 minutes, and 2.7 times over two. With a full `recent` at the normal rate, that is about 280 and 370 KB/s without gossip or leading (calculated).
+With the emptier pages that `shiftkv plan` assumes, the first is 330. The harness starts with an empty `recent`, so its runs show less. **A6 has no margin in the steady state of uniform writes.**
+
+| Option, not built | Gain at the busiest node, KB/s (calculated) | Why not |
+|---|---|---|
+| A limit on the debt | 18 to 38 over 10 minutes, and at most 12 over two | An insider knows the debts, which last several epochs, and blocks only other nodes. The odds of a stall are 3.8 in a million against a limit of 10, and about double if 4% more nodes come last. |
+| A debt that falls with time | The same | A moving block halves the life of groups, and so puts most nodes over the limit. Those that the attacker has just blocked would then be drawn first. |
+| Three quarters of the budget of `recent` | 2 | The flushes take back what the rotation saves. |
+| Digests of 16 bytes | About 30 | It weakens the check of every copy. |
+| Derive holders from the seed, and send only the exceptions | About 40 | A stored state or page would depend on the roster of each placement. |
+
+Wrong guess: that 535 KB/s was the busiest node's figure, and that a limit on its states would thus meet the gate.
