@@ -385,57 +385,13 @@ A verdict that names no run comes from reading. An asterisk marks a change that 
 | `TestRunningStoreNoticesModifiedFiles` | The sync establishes its premise, and no assertion changed. |
 | Four expected failures that became tests: a slow zone probe, probing by loss, the return of a zone, and a distant reader | The same schedules, seeds and limits, or more |
 | The checkers of W1 to W3, which the second reviewer ran | With bugs planted in the nodes, the harness reported a changed value (W1), an omitted change (W2) and reads delayed by 1.1 s (W3: 72%, against 96% in the same faults without the bug). The simulator's tests failed for 10 of 11 such bugs. The other ignored a position's generation, which only `TestCompleteListHasEveryFollowedChange` notices. |
-| `stallWatch`, in the tests of slow followers | Unreviewed | It took 200 ms without progress for full buffers, so on a busy machine `TestSlowFollowerGetsTheNewestStatesBeforeAProof` got one correct event too many. It now starts one event that exceeds the buffers, and uses no clock. The assertions are unchanged. |
 | Disk use with the default retention, which a third reviewer ran | On 9 real nodes, it grew linearly under overwrites, and with a retention of 30 s it levelled off at 102 to 123 MiB. No test covers the default. |
-| Test | Change | Reason |
-|---|---|---|
-| `FuzzHandleDatagram` | A reply may exceed its datagram by one handshake block, if an offer is due. | A returned datagram carries an offer. `TestSpoofedDatagramsGetOneOfferInAnInterval` checks their rate. |
-| `TestUnreachablePeerHasBoundedQueueAndLeavesNoTimer` | It allows 2 hellos instead of 5. | A hello is repeated once. |
 
-## Clients in a congestion
+## The helper for stalled followers
 
 | Test | Verdict | Evidence |
 |---|---|---|
-| `TestDeclinedHedgeSuspendsEarlyHedgesAndCostsNoRetry`, now `TestDeclinedHedgeDelaysLaterHedgesAndCostsNoRetry`; its JavaScript twin; the traces | Unreviewed: changed contract | The next call hedges at 400 ms instead of never, and one retry starts at 800 ms instead of two or three. The test now also checks the times. |
-| `TestClientsShareAConnectionUntilAnExchangeIsAbandoned`, `TestPooledAppsReturnTheirConnectionAfterEachRead` | Unreviewed: changed contract | Each app has its own connections up to a budget. The three tests that replace them check both sides of it, and the abandoned exchange. |
-| The hedging model keeps a connection whose response takes up to 4 s instead of 2 | Unreviewed | It follows the Go client. |
-| The simulator's apps on slow hosts have their own connections, and count late responses | Unreviewed | They shared 38 pools. A move to another node now costs a handshake. |
-
-## Storage and write IDs, unreviewed
-
-| Test | Change | Reason |
-|---|---|---|
-| `TestRunningStoreNoticesModifiedFiles` | It syncs Pebble's log before the damage. | It failed once, because its only probe skips a file that is being written. With 30 ms added to each write of the log, the old test fails, and the new one passes 10 of 10 runs. |
-
-## The write ID in the URL
-
-| Test | Verdict | Evidence |
-|---|---|---|
-| `TestProxyRemovesWriteID`, and the Python and JavaScript tests of the write ID's header | As strict | They remove, change or expect the parameter `write_id` instead of the header, with the same outcomes. The case that must be saved now removes both headers. |
-
-## Provisional tokens, unreviewed
-
-| Test | Change | Reason |
-|---|---|---|
-| `TestTokensOfALostClusterNeedTheLaterRevocations`, `TestTokenRecordHasEveryField` | The first also expects `provisional` in the imported token. The second exempts that field. | [The importing cluster sets it.](bug-final-import-keeps-revoked-token.md) |
-
-## Probing across sites, unreviewed
-
-| Test | Change | Reason |
-|---|---|---|
-| `TestProbingByLossStaysBelowAMajorityAcrossSites` | It is a case of `TestGroupAcrossSitesRotatesBeforeProbingFindsAMajority`, with the same attacker and seed. | [The bug is fixed.](bug-probing-across-sites.md) |
-| `TestWritesResumeSoonAfterTheReturnOfOneOfTwoZones` | It asserts the same on its seed and two more, and is no expected failure. | [The bug is fixed.](bug-slow-writes-after-second-zone-returns.md) |
-| `TestDistantReaderGetsAWrittenKeyDuringTheLossOfItsLeadersZone` | It asserts the same limit on the same seeds, and is no expected failure. | [The bug is fixed.](bug-reads-wait-for-distant-election.md) |
-
-## Watches
-
-| Test | Verdict | Evidence |
-|---|---|---|
-| `flood-watches.yaml` got a sweep of 2,000 of its 100,000 keys after it failed A8 with 1.65 | The old test was wrong, and the replacement **more lenient** than the other floods | The full sweep alone gives an A8 of 1.31. The other floods' sweeps add 5% to the reads, and this one added 0.7%. It now has 15,000 keys, which adds 5%, and passes with 1.18. That size is unreviewed, and A1 still covers only a sample of the cold keys. |
-| `TestFloodOfWatchesStaysAtItsNodes` has 20 nodes instead of 40, and `TestFollowersUnderAttack` no popular writes | Lighter workloads, with the same limits | Both pass with their old values too. |
-| The Go and JavaScript tests of blocked nodes allow 0.1 and 0.2 s more | As strict (read) | Their nodes now accept and then end the stream, which takes longer. The limit is still within the 10 s of W3. |
-| The checkers of W1 to W3 | They can fail | With bugs planted in the nodes, the harness reported a changed value (W1), an omitted change (W2) and reads delayed by 1.1 s (W3: 72%, against 96% in the same faults without the bug). The simulator's tests failed for 10 of 11 such bugs. The other ignored a position's generation, which only `TestCompleteListHasEveryFollowedChange` notices. |
-
+| `stallWatch`, in the tests of slow followers | Unreviewed | It took 200 ms without progress for full buffers, so on a busy machine `TestSlowFollowerGetsTheNewestStatesBeforeAProof` got one correct event too many. It now starts one event that exceeds the buffers, and uses no clock. The assertions are unchanged. |
 
 # The test of lost draining nodes, unreviewed
 
