@@ -50,7 +50,7 @@ An absence stands for any delete that was called before the instant in question,
 
 ## Runs
 
-All have 128 nodes on an idle 32-core machine, and no violation of W1 or W2.
+All have 128 nodes on a 32-core machine, which was idle unless noted, and no violation of W1 or W2.
 
 | Commit | Scenario, seed | Result |
 |---|---|---|
@@ -62,6 +62,7 @@ All have 128 nodes on an idle 32-core machine, and no violation of W1 or W2.
 | After `544752c4` | `flood-watches`, 1, with a sweep of 15,000 keys | Passed: 99.82%, no miss, A3 3.16, A8 1.18 |
 | After `544752c4` | The same with a sweep of every key, and almost no flood | A8 1.31 |
 | After `544752c4` | `followers-reconnecting`, 2 | No result within 280 s. The host withheld over a third of the machine's processor time. |
+| `20edeb44` | `followers-reconnecting`, 2 and 1, on a shared machine with priority | Both valid, and passed: 99.48% and 99.63%, with no miss |
 
 The invalid runs were the harness's fault: its followers took about 9 cores, a third of that in Go's scheduler. One processor for each process, fewer samples and a slower
 status timer together took 7,840 followers from 1.06 to 0.40 cores. They were not measured apart.
@@ -69,4 +70,4 @@ status timer together took 7,840 followers from 1.06 to 0.40 cores. They were no
 About half of the excess in the A8 of 1.65 was the sweep, which added 1,700 reads a second during the attack only: without a flood it gives 1.31. The flood with that sweep has not been repeated.
 
 In the reconnecting run, 31,000 reconnections took 82,000 attempts. On 40 nodes each took 1.13, and its first event came after 0.2 s. So the probable cause is that 31,000 connections in one second
-slow the one machine, until first events take longer than the 0.5 s between attempts. The delay of 1 s above answers that, and [a node's read budget](bug-watch-read-budget-debt.md) may have added to it. Neither fix has been measured in this scenario.
+slow the one machine, until first events take longer than the 0.5 s between attempts. The delay of 1 s above answers that, and [a node's read budget](bug-watch-read-budget-debt.md) may have added to it. With both fixes, seed 2 made 49,000 attempts beyond each follower's first. They were not measured apart.
