@@ -22,7 +22,7 @@ func (r *rewrite) storeImportSegment(done func(error)) {
 		return
 	}
 	// Nobody can compute a holder of a random name.
-	name, operation := string(binary.BigEndian.AppendUint64(nil, m.endpoint.Random.Uint64())), m.newOperation(r.view.Shard)
+	name, operation := string(binary.BigEndian.AppendUint64(nil, m.endpoint.Random.Uint64())), m.newImportOperation(r.view.Shard)
 	operation.MaxCopyCount = index.MaxFeedCopyCount
 	m.objects.Put(operation, name, index.EncodeImportSegment(records, r.token, size), func(object *wire.Reference, sequences []wire.CopySequence, err error) {
 		if err == nil {
