@@ -60,7 +60,8 @@ The same import, in three alternating runs on a busy machine:
 | dbbab962, records in the swap | 24.5, 24.2, 25.4 | 13.9, 10.2, 11.2 | 170 to 185 | 292 to 298 |
 | Segments by the importer | 14.2, 16.1, 16.7 | 9.8, 8.0, 13.0 | 172 to 182 | 284 to 287 |
 
-Most of the remainder is the transfer and the storage of the second copy. The guess that the tail caused the RSS was wrong.
+Most of the remainder is the transfer and the storage of the second copy. The guess that the tail caused the RSS was wrong, and its cause is unknown: 3,000,000 keys took 193 MiB, against 128.
+In one further run, on an overloaded machine, the import took 169 s and 40.9 s of CPU time. The segment's put then had a timeout of 3 s, after which the swap carries its records. It now has the 10 s of the pages, but that cause is a guess.
 
 ## A new cursor
 
@@ -85,7 +86,8 @@ At first the leader did. A segment is a burst of about 400 datagrams, and `TestW
 | Also, holders share the sync | 3,198 | 5 |
 | **The members take turns, and holders share the sync** | 4,619 | 0 |
 
-Turns raise `TestWriteCost` from 48.3 to 49.0 datagrams.
+Turns raise `TestWriteCost` from 48.3 to 49.0 datagrams. At dbbab962 it has 48.7: the puts rose from 7.6 to 11.4, and 1.1 for deletions fall after the measurement, because of the retention.
+The rise matches 8 copies of the overwritten half of the values, so the former limit of 47.5 would need 5 copies (calculated).
 
 ## Results
 
@@ -99,6 +101,9 @@ delayed deletions fall within the measurement. Without a consumer:
 | 32 nodes, 1,500 writes/s, 84e1b634 with and without its appends and its queue, both at once on an overloaded machine | 2,264, 2,524, 2,749 | 2,427, 2,797, 2,933 | +11% |
 
 The second row misses the target, and precedes the turns and the shared syncs. The third has both, but is noisier. A profile of the second row shows no single cause: about 1% each for appending changes, handling the puts of segments, and larger snapshots, and 2% each for the garbage collector and Pebble.
+
+Six further pairs ran bbe4acc0 and a6374f59 at once, on 32 nodes at 1,000 writes/s, with a load average of 100 to 220 on 32 cores. A write cost +1%, -6%, 0%, +3%, +11% and +22%, and the first pair was saturated.
+That spread neither confirms nor refutes the target, which needs an idle machine.
 
 `TestMaintenanceBytes -maintenance-writes 5000` at the same two commits gives 224 and 230 KB/s a node with uniform writes, and 162 and 171 with Zipf writes. Its run fills about two thirds of the segment table.
 
