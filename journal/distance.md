@@ -74,7 +74,7 @@ A write's median is 200 to 250 ms, before and after: it crosses to its relay, th
 ## Real processes
 
 `insider-zones.yaml` at 64 nodes on 8 reserved cores, with an epoch of 12 s, 3,000 keys and an attack of 12 s. One valid run of each. "Before" is the same code with every distance taken as zero.
-Medians include the client. **It was not run at 256 nodes.**
+Medians include the client.
 
 | | Median read in the attack, ms | Warm p99.9, worst 5 s | Missed reads | Median write, ms | CPU a read | A3 |
 |---|---|---|---|---|---|---|
@@ -82,6 +82,26 @@ Medians include the client. **It was not run at 256 nodes.**
 | After | 37, 37, 98 | 840 ms | 0 | 220, 250, 244 | 1,155 µs | 2.5 |
 
 With another 10% blocked every 3 s, or every 200 ms, no read or write missed at 64 nodes. The second attack ended the preference for near members, and the medians rose to 91, 140 and 173 ms.
+
+## 256 real nodes
+
+Each row is one run on one 32-core machine, and none had a safety violation. The smaller runs have fewer keys, and those of `insider-zones` an epoch of 20 s and an attack of 30 s.
+
+| Scenario, nodes and seed | Commit | Generator lag; steal; busy | Missed reads in the attack phase | Medians, ms | Verdict |
+|---|---|---|---|---|---|
+| `insider-zones`, 256, 601 | `bbe4acc0` | 1,573 ms; 3.4%; 56% | 186,876 of 1,227,001, once builds took the processors | 38.7, 38.9, 103.9 | Invalid |
+| `insider-zones`, 48, 1 | `27f5e367` | 442 ms; 1.3%; 71% | 7,071 of 142,586 in the whole run, in the first 13 s | 92.7, 90.6, 127.5 | Invalid |
+| `insider-zones`, 64, 1 | `7c91d24c` | 14 ms; 7.1%; 67% | 0 of 74,220 | **40.7, 40.7**, 102.9 | Failed |
+| `zone-loss`, 48, 1 | `7c91d24c` | 24 ms; 2.5%; 76% | 0 of 157,467. The slowest write took 3.7 s. | | Passed |
+| `insider-zones`, 256, 602 | `7c91d24c` | 3 ms; 0%; 46% | 0 of 1,227,962 | 37.4, 37.6, 99.3 | **Passed** |
+| `zone-loss`, 256, 602 | `7c91d24c` | 126 ms; 9.3%; 60% | 10,184 of 843,636. The slowest write took 5.6 s. | | Invalid |
+| `insider-15-percent`, 256, 602 | `7c91d24c` | 3,140 ms; 15.4%; 73% | 165,989 of 1,227,401 | 130, 160, 179 | Invalid |
+
+The last three ran in turn on a machine without other jobs, whose host became busy after the first. The others shared their machine. An earlier run of `zone-loss` on 48 nodes was stopped, because the load average was 185.
+
+- In `zone-loss` on 256 nodes, the slow attempts peaked 3 to 8 s after the first zone's return, when all groups rotate back into it. That may be a real burst of work, and was not traced.
+- In `insider-15-percent`, reads missed from the third second on, before any attack. The harness's delays were late by 119 ms on average, and dropped 74,040 packets.
+- The medians got no further margin. An interval of 7 ms instead of 8 would gain about 0.6 ms, and add 14% to the barriers' distant requests, which set A3 (calculated).
 
 ## Probing
 
