@@ -6,8 +6,11 @@
 
 **Cause.** A hedge first pings its holder. That reply queued behind the value, and could arrive just before the value's end. The node then fetched a duplicate, which filled the link for another second.
 
-**Fix.** A hedge whose ping was slow waits for one more round. None of the 100 runs fails. A first attempt counted only a ping that took longer than a whole round, and 7 failed.
+**First fix.** A hedge whose ping was slow waits for one more round. None of the 100 runs fails. A first attempt counted only a ping that took longer than a whole round, and 7 failed.
 
-**Cost.** If a holder fails during a transfer, and the next ping is slow too, its replacement starts one round later.
+**Fix.** Any such threshold leaves a window, and the test failed again after another unrelated change: a ping of 34 ms arrived 0.1 ms before the value.
+A hedge now waits as long again as its ping took, with no threshold. Over 120 link rates within 3% and three seeds, the failures fell from 2 to 0.
+
+**Cost.** The replacement of a holder that fails during a transfer starts later by the time of one ping.
 
 **Test.** `TestFetchIsNotDuplicatedWhileItFillsTheLink`.

@@ -71,6 +71,7 @@ So a relay filters only a list that exceeds the node's keys by 64. It withholds 
 
 ## 4,096 nodes
 
+The run with one changing key ended without a result in its third phase, for an unknown reason, so this size has no figures for the rest of the attack or for a mass reconnection.
 Two million followers connected over 28 s, and all were current after 38 s and 3.7 million refusals. The first phase includes the cold start of the readers' load.
 
 | Followed changes | Phase | Median, p99 and longest delay | Missed reads | Load ratio | Requests and datagrams a node and second |

@@ -72,22 +72,25 @@ func (s *Store) escalate(operation Operation, reference *wire.Reference, request
 	}
 	if isLargeTransfer(replySize, race.Latency) {
 		var search *rpc.Race
-		isDeferred := false
 		race.Latency, race.Delay, race.GetTransferTime = nil, s.putLatency.GetTimeout(), s.inbound.getDrainTime
 		race.RunRound = func(round int) {
 			if search.IsRunning() {
 				return
 			}
-			pingDueAt := s.endpoint.Clock.Now() + race.GetTransferTime()
+			clock := s.endpoint.Clock
+			searchStartedAt := clock.Now()
 			search = s.findResponsiveHolder(operation, holders, nextIndex, func(index int) {
 				race.RestartRound()
-				// A slow ping may have queued behind an earlier transfer, which then ends within the next round.
-				if isDeferred = !isDeferred && round > 0 && s.endpoint.Clock.Now() > pingDueAt; isDeferred {
-					nextIndex = index
+				if nextIndex = index + 1; round == 0 {
+					askHolder(holders[index])
 					return
 				}
-				nextIndex = index + 1
-				askHolder(holders[index])
+				// The ping may have queued behind an earlier transfer that is about to end, so a hedge waits as long again.
+				clock.RunAfter(clock.Now()-searchStartedAt, func() {
+					if race.IsRunning() {
+						askHolder(holders[index])
+					}
+				})
 			})
 		}
 	}
