@@ -2,6 +2,8 @@
 
 Each `bug-*.md` file describes one bug. The other files record design decisions and measurements. [Replaced tests](replaced-tests.md) has the independent check of each changed test.
 
+[The last recorded histories](independent-check-11.md) cover watches, the feed and the upgrade under faults.
+
 [The retry storm](retry-storm.md) shows what made slow nodes send more packets, and what each remedy gains.
 
 [Clients in a congestion](clients-in-a-congestion.md) explains why warm readers missed more reads than cold ones.
