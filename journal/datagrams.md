@@ -126,6 +126,42 @@ Receive offload was not built: it needs buffers of 64 KiB, and would hide single
 
 With an epoch of 15 s and pregenerated data, a slightly earlier commit had 0.9 times the CPU time, and 5.3 to 5.9 KB a read against 4.55. The cause of those bytes is not established.
 
+### With the change feed and watches
+
+`6ef93f04` adds those, and later changes to hedging, barriers and read limits. The method is the same, with seeds 8201 to 8203, builds without cgo and no warm-up.
+No run had a safety violation. **The first run of `c3d337a` is invalid,** with a generator lag of 97 ms and 14% of steal, so the ratios compare the median of three runs with the mean of the other two.
+
+| | `c3d337a` | `6ef93f04` | Ratio | Target |
+|---|---|---|---|---|
+| Host steal | 14.0; 0.7; 0.1% | 3.5; 1.8; 0.0% | | |
+| Missed reads, in all phases | 5,197; 0; 0 | 0; 0; 0 | | 0: met |
+| Packets a read | 16.60; 15.88; 15.25 | 12.64; 12.54; 12.46 | 0.81 | 11: **missed** |
+| CPU a read | 952; 837; 806 µs | 788; 817; 701 µs | 0.96 | 0.6: **missed** |
+| Warm p99.9 in the worst 5 s | 2,023; 216; 216 ms | 225; 227; 226 ms | 1.05 | 120 ms: **missed** |
+| Cold p99.9 | 2,007; 696; 692 ms | 208; 209; 199 ms | 0.30 | 300 ms: met |
+| Median write | 128.5; 121.3; 117.2 ms | 56.6; 56.8; 55.8 ms | 0.47 | 60 ms: met |
+| Median read | 7.8; 6.5; 6.4 ms | 17.7; 17.8; 17.4 ms | 2.74 | |
+| Peer requests a read | 3.52; 3.56; 3.49 | 2.80; 2.80; 2.79 | 0.79 | |
+| Peer bytes a read | 4,811; 4,260; 4,026 | 3,737; 3,742; 3,684 | 0.90 | |
+| Peak memory | 134; 137; 146 MiB | 159; 148; 151 MiB | 1.07 | |
+| A3 | 2.78; 2.50; 2.58 | 3.06; 3.11; 3.13 | 1.22 | No higher: **missed** |
+
+The CPU times overlap, and the pair without steal has a ratio of 0.87. A3 is above every run of `e56e9aa`, on other seeds. The cause is not established.
+
+After each run, two fresh clusters of three nodes were [saturated](../docs/performance.md#three-nodes-at-saturation), each version by its own generator and with its default processors.
+No operation failed, and every history was linearizable. The steal was not measured separately, so these ratios use the medians of all three runs.
+
+| | `c3d337a` | `6ef93f04` | Ratio | Target |
+|---|---|---|---|---|
+| Reads a CPU-second | 13,080; 12,919; 15,532 | 12,644; 12,649; 13,882 | 0.97 | 2.5: **missed** |
+| Reads/s | 73,773; 73,197; 87,475 | 62,032; 62,611; 68,576 | 0.85 | |
+| Writes a CPU-second | 2,768; 2,873; 3,616 | 2,656; 2,924; 2,993 | 1.02 | 1.5: **missed** |
+| Writes/s | 12,925; 13,133; 15,991 | 18,648; 17,913; 20,872 | 1.42 | |
+
+Reads were worse in every pair, although [they had gained 1.9 times](request-overhead.md#results) on 8 cores. One further pair ran under `taskset` on 8 cores of a shared machine:
+`c3d337a` had 11,860 reads a CPU-second and 37,882 a second, and `6b70b232`, shortly before `6ef93f04`, had 24,617 and 71,144. So the gain still exists, and seems to depend on the core count.
+On 32 cores a node takes 10 processors, which may divide its batches. That was not profiled, and `GOMAXPROCS=2` was not tried there.
+
 ## The remaining limits
 
 - **Packets.** Barriers are now 0.8 of 5.9 simulated datagrams, so only removing them nearly whole would reach 11 packets. The rest is the read itself (2.1), fetches (1.4), and the
