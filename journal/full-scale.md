@@ -201,3 +201,8 @@ It used 340 core-hours. The hosts took 9.0% of the median machine. Ten generator
 - **Wrong guess: that larger generators stay on schedule.** Ten of 38 lagged, against nine with six cores.
 - **A measurement does not find good machines.** In the first run, a machine's steal before the run had a correlation of 0.07 with that during the attack. Its steal in the first 40 s of the load had 0.66, but the best 38 by that figure still had up to 50% in some 5 s.
 - So with a quarter of the generators stalling in four minutes, a valid run of 13 minutes is unlikely on these hosts.
+
+### The rehearsal of both runs
+
+Do the launch script and the new report work on separate machines? Three four-core machines answered that before the first run, for half a core-hour, and this question was recorded only afterwards.
+Both worked. The run of 40 nodes failed and was invalid: its machine kill stopped half of the nodes, the hosts took 28%, and 9,655 reads missed. It had no safety violation in 81,277 operations.
