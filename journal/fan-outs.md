@@ -55,6 +55,37 @@ Requests for reports fell from 289 to under 10 at 512 nodes, and those for lease
 
 The slow start costs a poll about 1 s: with half of 4,096 nodes down, the shortest lease was 9.1 s before. The 5.1 exceeds that test's limit of 5. Fewer polls would meet it, but shorten the leases further.
 
+## Every fan-out and its bound
+
+| Fan-out | Trigger | Bound |
+|---|---|---|
+| Token confirmation | A scrape, or any other request with a token | One shard, and at most 9 if shards do not answer. If none does, health routes ask 128 active peers. After those have fallen far short, they ask 24 of the silent ones until one answers. |
+| Permits of a [rate limit](../docs/access.md#rate-limits) | A write with a limited token | One request at a time from each node. A keeper delays the nodes that it has refused, so that it gets about 400 requests a second at most. |
+| Lookup of an unknown token | Anyone | 3 reads of the system shard a second on each node, and about 3,000 in the whole cluster |
+| Node reports | `status`, `upgrade`, and node changes | One request to each node, which answers from memory. A node runs two collections at a time. |
+| Traffic reports | `top` | One request to each node, which answers from memory with at most 32 items. A node runs one collection at a time. |
+| Probes of the disk, of TCP and of full-size datagrams | A timer on each node, and node changes. With up to 32 nodes, `status` replaces the timer. | One sync, two to four TLS handshakes and one or two large pings for each node, every 30 to 60 s |
+| Probes of public URLs | A timer on each node, and `status` | Each node asks its successor every 20 to 40 s, and `status` asks 32 nodes. A failed probe is not repeated. |
+| Repeats of an administrative request | An error, or a lost probe of its URL. Latency alone is none. | 5 copies in one attempt, and attempts back off to one every 2 s |
+| Survey of all shards | `status`, and scrapes | Scrapes start one every 5 s in the whole cluster. |
+| Roster poll for a lease | The system shard gives no lease for 15 s. | The whole cluster starts 5 a second. Each ends at half of the roster. Once the leases have expired, it starts one in 4 s, unless a group with a majority needs a lease. |
+| Read of the system shard for a lease | A lease has nearly expired, a group lacks one, or the roster has changed. | The whole cluster starts 160 a second. |
+| Comparison of copy sequences | A start, and a timer | Every shard twice after a start, 8 at a time, and then a request every 3 s at most. Retries back off with the cluster's size. |
+| Refill | An empty, old or damaged disk | A request for each 32 pages, and 2,000 pages a second. The refilling nodes [share the inspections](../docs/protocol.md#refill). |
+| Announcement of a stop | A SIGTERM | Each node once, through `rpc.FanOut`, for at most 2 s |
+| Readiness | A start | 32 shards, one at a time |
+| Directory refresh | A shard does not answer. | 2 peers a second, after a burst of 20 |
+| Absences | Each epoch | 4 neighbours |
+| Distances | A start, a change of the roster, or a peer that seems to have moved | 32 pings a second, and fewer without replies. |
+| Free space | A node leads a shard with changes, or retains values. | 12 nodes every 5 s if its own disk is nearly full, and otherwise every 5 s for each 32 nodes |
+| Polls for watches | A timer on each node with a follower | 4 a second for each bundle, and twice that after two silent relays. A relay asks each shard at most 8 times a second. |
+| Health, demand and clocks | Losses, load or a timer | Samples of 24 or 37 peers |
+| Elections, barriers and recovery | A group loses its leader. | The group. The recovery of a group of one asks its whole roster. |
+| Confirmation of a later state | A group has a successor. | One request a second from each old member, until a new member has replied |
+| Probes for a majority | No majority answers a member's barrier or campaign. | About one request a second from each member, instead of its barriers and campaigns |
+| Listing, the change feed, imports and revocation | A request with a token | Each shard |
+| Reset, salvage and `node recover-without` | An administrator | Each node, through `rpc.FanOut` |
+
 ## What remains
 
 - A partition still raised an idle node's 20 messages a second to about 250. [The load of a partition](groups-without-majority.md) continues from there, and makes the polls faster.

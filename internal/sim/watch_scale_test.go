@@ -272,7 +272,7 @@ func TestFloodOfWatchesStaysAtItsNodes(t *testing.T) {
 	}
 }
 
-// TestFollowersUnderAttack prints the simulated figures of docs/architecture.md.
+// TestFollowersUnderAttack prints the simulated figures of journal/watches.md.
 func TestFollowersUnderAttack(t *testing.T) {
 	if *watchNodeCount == 0 {
 		runFollowersUnderAttack(t, 32, 20, time.Second)

@@ -19,7 +19,7 @@ const (
 )
 
 // FanOut sends one request to a set of nodes whose size depends on the cluster's. The caller fills the exported fields
-// and calls Endpoint.StartFanOut. Every such request must use it, and docs/architecture.md lists them.
+// and calls Endpoint.StartFanOut. Every such request must use it, and journal/fan-outs.md lists them.
 //
 // Each reply starts a first request at once. Replies pay for further requests, so silent nodes do not raise the load: a node that is cut off sends minRoundCredits
 // requests a round, at any cluster size. A Race would repeat its request to every silent node in each round.
