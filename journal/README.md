@@ -16,6 +16,8 @@ Each `bug-*.md` file describes one bug. The other files record design decisions 
 
 [Probing across sites](probing-across-sites.md) shows why a read of one round trip must reveal something, and how a group notices.
 
+[The fixes of earlier releases](earlier-fixes.md) lists what each of them cost.
+
 The tables give the state of every reported bug. An impossible fix has its argument in the linked file.
 
 ## Reproduction scripts of 17a5f10
