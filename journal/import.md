@@ -91,3 +91,5 @@ What remains:
 - **`Client.Import` alone** takes keys of any shards, so it has no single counter. Within one call, a retry may overwrite a concurrent write,
   unless the caller sets `MaxVersion`.
 - **An export to a pipe cannot be taken back**, so only its exit code says that it is complete. A backup has a summary for that.
+
+With 16 copies, a key of 1 kB cost the nodes about 2.3 ms of CPU time. That figure precedes the [faster imports](bulk-speed.md), and was not measured again.
