@@ -206,3 +206,12 @@ It used 340 core-hours. The hosts took 9.0% of the median machine. Ten generator
 
 Do the launch script and the new report work on separate machines? Three four-core machines answered that before the first run, for half a core-hour, and this question was recorded only afterwards.
 Both worked. The run of 40 nodes failed and was invalid: its machine kill stopped half of the nodes, the hosts took 28%, and 9,655 reads missed. It had no safety violation in 81,277 operations.
+
+## Fifth series: four times the rates, and the whole schedule
+
+One machine holds 256 nodes at the normal rates, so it cannot answer these:
+
+1. Do 1,024 nodes with full shards hold four times the rates under attack, and what saturates first? That is the full size's load on a quarter of its nodes.
+   `fourfold-rates.yaml` on 128 five-core machines, which keeps each machine's packet rate near that of the last series, answers it with a minute of each attack.
+   It also tests the report's new tables on separate machines.
+2. Does the final design pass the whole of `full-scale.yaml`, and [where does its time go](where-the-time-goes.md)? Only 4,096 nodes can answer that, in the shape of the last series.

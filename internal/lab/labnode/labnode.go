@@ -1,5 +1,5 @@
 // Package labnode runs a production node, and adds only what the harness needs to observe it and to run a
-// control: counter samples, a CPU profile, a signal that freezes the layout, and a disk that can be slow.
+// control: counter samples, the waits of reads, a CPU profile, a signal that freezes the layout, and a disk that can be slow.
 package labnode
 
 import (
@@ -22,6 +22,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/series"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 	"github.com/jorvik-press/shiftkv/internal/server/logqueue"
 	"github.com/jorvik-press/shiftkv/internal/server/node"
@@ -137,16 +138,32 @@ func writeSamples(ctx context.Context, server *node.Node, heap *heapLogger, path
 	if err != nil {
 		return err
 	}
-	incarnation := uint64(time.Now().UnixMicro())
+	incarnation, readTimes := uint64(time.Now().UnixMicro()), series.Counts{}
+	counter := observeReads(server)
 	for err == nil && timing.SleepUntil(ctx, time.Now().Truncate(time.Second).Add(time.Second)) {
 		heap.checkHeap()
 		var sample recording.Sample
 		if sample, err = takeSample(ctx, server); err == nil {
-			sample.Incarnation = incarnation
+			readTimes.AddCounts(counter.TakeCounts())
+			sample.Incarnation, sample.ReadTimes = incarnation, readTimes
 			err = recording.AppendSample(file, sample)
 		}
 	}
 	return errors.Join(err, file.Close())
+}
+
+// observeReads returns the counter that divides the time of the reads which server coordinates.
+func observeReads(server *node.Node) *series.Counter {
+	counter := &series.Counter{}
+	server.ObserveReads(func(latency time.Duration, waits wire.Waits) {
+		group := counter.AddLatency(series.ObserverCoordinator, latency)
+		for cause, millis := range waits {
+			if millis > 0 {
+				counter.AddDuration(group, wire.WaitCause(cause).String(), time.Duration(millis)*time.Millisecond)
+			}
+		}
+	})
+	return counter
 }
 
 func takeSample(ctx context.Context, server *node.Node) (recording.Sample, error) {

@@ -19,7 +19,9 @@ func ReadCounts() (series.Counts, error) {
 	devices, deviceErr := process.NetDev()
 	counts := series.Counts{
 		"machine.core_seconds": float64(processor.coreCount) * float64(processor.ReadAt.UnixMilli()) / 1000,
-		"machine.idle_seconds": processor.idle, "machine.stolen_seconds": processor.stolen, "machine.harness_seconds": processor.process,
+		"machine.idle_seconds": processor.getIdleSeconds(), "machine.stolen_seconds": processor.machine.Steal, "machine.harness_seconds": processor.process,
+		"machine.user_seconds": processor.machine.User + processor.machine.Nice, "machine.system_seconds": processor.machine.System,
+		"machine.interrupt_seconds": processor.machine.IRQ + processor.machine.SoftIRQ, "machine.disk_wait_seconds": processor.machine.Iowait,
 		"machine.device_drops": float64(devices.Total().RxDropped + devices.Total().TxDropped),
 	}
 	for name, count := range map[string]*float64{

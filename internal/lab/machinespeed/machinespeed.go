@@ -26,9 +26,10 @@ const (
 
 // Counters holds the cumulative CPU seconds of the machine, and of this process.
 type Counters struct {
-	ReadAt                time.Time
-	idle, stolen, process float64
-	coreCount             int
+	ReadAt    time.Time
+	machine   procfs.CPUStat
+	process   float64
+	coreCount int
 }
 
 // Shares holds parts of the time of all processors.
@@ -44,15 +45,17 @@ func ReadCounters() (Counters, error) {
 	cpuTime, usageErr := timing.GetCPUTime()
 	return Counters{
 		ReadAt: time.Now(), coreCount: len(machine.CPU),
-		idle: machine.CPUTotal.Idle + machine.CPUTotal.Iowait, stolen: machine.CPUTotal.Steal, process: cpuTime.Seconds(),
+		machine: machine.CPUTotal, process: cpuTime.Seconds(),
 	}, errors.Join(machineErr, usageErr)
 }
 
 // GetSharesSince returns the shares between earlier and c.
 func (c Counters) GetSharesSince(earlier Counters) Shares {
 	available := c.ReadAt.Sub(earlier.ReadAt).Seconds() * float64(c.coreCount)
-	return Shares{Busy: 1 - (c.idle-earlier.idle)/available, Stolen: (c.stolen - earlier.stolen) / available, Process: (c.process - earlier.process) / available}
+	return Shares{Busy: 1 - (c.getIdleSeconds()-earlier.getIdleSeconds())/available, Stolen: (c.machine.Steal - earlier.machine.Steal) / available, Process: (c.process - earlier.process) / available}
 }
+
+func (c Counters) getIdleSeconds() float64 { return c.machine.Idle + c.machine.Iowait }
 
 // GetProcessSeconds returns the CPU time of this process.
 func (c Counters) GetProcessSeconds() float64 { return c.process }

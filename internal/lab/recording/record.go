@@ -29,7 +29,9 @@ type Record struct {
 	// SavedAt is the last time that the harness is known to have been running.
 	SavedAt         history.Time `json:"saved_at"`
 	CompletedPhases []string     `json:"completed_phases"`
-	IsComplete      bool         `json:"is_complete"`
+	// Phases has the phases that had work for this machine.
+	Phases     []report.PhaseUsage `json:"phases,omitempty"`
+	IsComplete bool                `json:"is_complete"`
 	// AbortReason is set instead of IsComplete if the run was stopped because it was invalid.
 	AbortReason string `json:"abort_reason,omitempty"`
 	// ClockError bounds the difference from the clock of machine 0, over ClockSampleCount measurements.

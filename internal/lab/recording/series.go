@@ -61,12 +61,14 @@ func (d Directory) readSteps(input *report.Input) ([]series.Step, error) {
 func (s *Sample) listCounts(isAttacked bool) series.Counts {
 	counts, group := series.Counts{}, "node"
 	counts.AddCounts(s.Transport)
+	counts["machine.node_seconds"] = s.CPUTime.Seconds()
 	for kind, count := range s.Datagrams {
 		counts["datagram."+kind] = float64(count)
 	}
 	if isAttacked {
 		group = "attacked_node"
 	} else {
+		counts.AddCounts(s.ReadTimes)
 		for cause, count := range s.SlowReads {
 			counts["slow_read."+wire.WaitCause(cause).String()] = float64(count)
 		}
@@ -87,5 +89,5 @@ func (d Directory) readSeries() (report.MachineSeries, error) {
 	}
 	steps, err := d.readSteps(&record.Input)
 	packed, packedErr := d.readPackedSamples()
-	return report.MachineSeries{Machine: record.MachineIndex, GeneratorLag: record.Input.GeneratorLag, Steps: append(steps, packed.Steps...)}, errors.Join(err, packedErr)
+	return report.MachineSeries{Machine: record.MachineIndex, GeneratorLag: record.Input.GeneratorLag, Phases: record.Phases, Steps: append(steps, packed.Steps...)}, errors.Join(err, packedErr)
 }

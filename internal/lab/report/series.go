@@ -28,6 +28,7 @@ type MachineSeries struct {
 	Machine      int           `json:"machine"`
 	GeneratorLag time.Duration `json:"generator_lag_ns"`
 	Steps        []series.Step `json:"steps"`
+	Phases       []PhaseUsage  `json:"phases,omitempty"`
 }
 
 // postCutoffMissName counts the misses of A1, which only the check of the whole history can tell from those of exposed keys.

@@ -42,7 +42,7 @@ func Write(directory string, report Report) error {
 	}
 	encoded, encodeErr := json.Marshal(report)
 	page, renderErr := renderPage(&report)
-	text := FormatSummary(report) + "\n" + report.formatSeries((report.countSteps()+maxRowCount-1)/maxRowCount) + report.formatMachines()
+	text := FormatSummary(report) + report.formatTimeUsage() + "\n" + report.formatSeries((report.countSteps()+maxRowCount-1)/maxRowCount) + report.formatMachines()
 	var compressed bytes.Buffer
 	compressor := gzip.NewWriter(&compressed)
 	compressErr := errors.Join(json.NewEncoder(compressor).Encode(report.Series), compressor.Close())

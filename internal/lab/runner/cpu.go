@@ -2,6 +2,7 @@ package runner
 
 import (
 	"errors"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/machinespeed"
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
@@ -23,4 +24,21 @@ func (r *runner) measureCPU(run func()) error {
 	r.record.AccessRecord(func(record *recording.Record) { record.Input.Machines = []report.MachineUsage{usage} })
 	r.record.AddCount("CPU seconds of the generators in the attack phase", int(after.GetProcessSeconds()-before.GetProcessSeconds()))
 	return nil
+}
+
+// minPhaseDuration separates the phases that have work for a machine from those that it only waits out.
+const minPhaseDuration = 100 * time.Millisecond
+
+// measurePhase records how long run took, also if it failed, and how the machine spent that time.
+func (r *runner) measurePhase(name string, run func() error) error {
+	before, beforeErr := machinespeed.ReadCounts()
+	startedAt := time.Now()
+	runErr := run()
+	duration := time.Since(startedAt)
+	after, afterErr := machinespeed.ReadCounts()
+	if duration >= minPhaseDuration {
+		usage := report.PhaseUsage{Name: name, Duration: duration, Counts: after.GetIncrease(before)}
+		r.record.AccessRecord(func(record *recording.Record) { record.Phases = append(record.Phases, usage) })
+	}
+	return errors.Join(runErr, beforeErr, afterErr)
 }

@@ -57,7 +57,7 @@ func (r *runner) runPhase(ctx context.Context, name string, length time.Duration
 		start := time.Now()
 		stepContext, cancel := context.WithDeadline(ctx, r.phaseEnd)
 		defer cancel()
-		if err = step(stepContext); err != nil {
+		if err = r.measurePhase(name, func() error { return step(stepContext) }); err != nil {
 			err = fmt.Errorf("%s phase (schedule.%s is %v): %w", name, name, length, err)
 		} else {
 			r.logger.Printf("%s: completed in %v", name, time.Since(start).Round(100*time.Millisecond))

@@ -198,7 +198,7 @@ func (r *runner) createCluster(ctx context.Context) error {
 	if err := r.cluster.Create(); err != nil {
 		return err
 	}
-	if err := r.pregenerateKeys(ctx); err != nil {
+	if err := r.measurePhase("pregeneration", func() error { return r.pregenerateKeys(ctx) }); err != nil {
 		return err
 	}
 	// The record is first saved now, so a machine that finds its record also finds its nodes' files.

@@ -61,6 +61,7 @@ func (l *readLog) recordRead(read *history.Operation, trace *calltrace.Trace) {
 		return
 	}
 	l.counter.AddCount("read", reader, 1)
+	l.divideLatency(read, trace)
 	if read.Call.Sub(read.Scheduled) > report.MaxGeneratorLag {
 		l.counter.AddCount("read", "late", 1)
 	}
@@ -69,6 +70,17 @@ func (l *readLog) recordRead(read *history.Operation, trace *calltrace.Trace) {
 	}
 	if !read.IsSuccessful() || read.Return.Sub(read.Scheduled) > readTimeout {
 		l.recordMiss(read, trace, reader)
+	}
+}
+
+// divideLatency attributes the time of read to its generator, to the attempts before the answered one, and to that one.
+func (l *readLog) divideLatency(read *history.Operation, trace *calltrace.Trace) {
+	group := l.counter.AddLatency(series.ObserverReader, read.Return.Sub(read.Scheduled))
+	l.counter.AddDuration(group, "generator_lag", read.Call.Sub(read.Scheduled))
+	if index := slices.IndexFunc(trace.Attempts, func(attempt calltrace.Attempt) bool { return attempt.Result == calltrace.ResultAnswered }); index >= 0 {
+		answered := trace.Attempts[index]
+		l.counter.AddDuration(group, "earlier_attempts", answered.StartedAt)
+		l.counter.AddDuration(group, "answered_attempt", answered.EndedAt-answered.StartedAt)
 	}
 }
 

@@ -22,6 +22,8 @@ type Endpoint struct {
 	Incarnation wire.Incarnation
 	Counters    api.Counters
 	RoundTrip   RoundTrips
+	// MinReportedWait is the shortest wait that replies and logs contain.
+	MinReportedWait time.Duration
 
 	handlers      map[reflect.Type]func(Caller, wire.Value)
 	calls         map[uint64]*call
@@ -73,6 +75,8 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 		prober:        distanceProber{budget: hedging.Limiter{PerCall: probesPerDistance, PerSecond: probesPerSecond, Capacity: maxProbeBalance, Balance: maxProbeBalance}},
 		health:        selfHealth{isLost: map[wire.NodeID]bool{}},
 		formats:       newFormatState(wire.FormatVersion, ""),
+
+		MinReportedWait: minLongWait,
 	}
 	e.deferredSync.Disk, e.Disk = environment.Disk, &e.deferredSync
 	Handle(e, e.handleWaitNotice)

@@ -3,12 +3,11 @@ package rpc
 import (
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// minReportedWait keeps wire.Waits out of nearly all replies.
-const minReportedWait = 50 * time.Millisecond
+// minLongWait is the default of Endpoint.MinReportedWait, and keeps wire.Waits out of nearly all replies.
+const minLongWait = 50 * time.Millisecond
 
 // Trace divides the time of one read at one node among the causes of its waits. It names no node.
 //
@@ -19,7 +18,7 @@ type Trace struct {
 	Route                      wire.RelayKind
 	AttemptCount, RefusalCount int
 
-	clock        env.Clock
+	endpoint     *Endpoint
 	waits        [wire.WaitCauseCount]time.Duration
 	chargedUntil time.Duration
 	// replySentAt and replyWaits describe the last request that got a reply.
@@ -32,12 +31,12 @@ type Trace struct {
 
 // NewTrace returns the trace of a read that arrived at startedAt.
 func (e *Endpoint) NewTrace(startedAt time.Duration) *Trace {
-	return &Trace{clock: e.Clock, chargedUntil: startedAt}
+	return &Trace{endpoint: e, chargedUntil: startedAt}
 }
 
 func (t *Trace) addWait(cause wire.WaitCause, duration time.Duration) {
 	if t != nil && duration > 0 {
-		duration = min(duration, t.clock.Now()-t.chargedUntil)
+		duration = min(duration, t.endpoint.Clock.Now()-t.chargedUntil)
 		t.waits[cause] += duration
 		t.chargedUntil += duration
 	}
@@ -82,8 +81,9 @@ func (t *Trace) recordReply(sentAt time.Duration, envelope wire.Envelope) {
 	}
 	t.replySentAt, t.replyWaits = sentAt, envelope.Waits
 	if _, isRefusal := envelope.Body.(*wire.Refusal); isRefusal {
-		if t.RefusalCount++; envelope.Waits != (wire.Waits{}) {
-			t.reportedCause, t.hasReport = envelope.Waits.GetLongestCause(), true
+		t.RefusalCount++
+		if cause := envelope.Waits.GetLongestCause(); time.Duration(envelope.Waits[cause])*time.Millisecond >= minLongWait {
+			t.reportedCause, t.hasReport = cause, true
 		}
 	}
 }
@@ -122,10 +122,10 @@ func (e *Endpoint) handleWaitNotice(caller Caller, notice *wire.WaitNotice) {
 	}
 }
 
-// GetWaits returns the waits of at least minReportedWait.
+// GetWaits returns the waits of at least Endpoint.MinReportedWait.
 func (t *Trace) GetWaits() (waits wire.Waits) {
 	for cause := 0; t != nil && cause < len(waits); cause++ {
-		if wait := t.waits[cause]; wait >= minReportedWait {
+		if wait := t.waits[cause]; wait >= t.endpoint.MinReportedWait {
 			waits[cause] = uint16(min(wait, wire.MaxTimeout).Milliseconds())
 		}
 	}

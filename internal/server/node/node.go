@@ -16,6 +16,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/release"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/coordinator"
 	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -254,6 +255,11 @@ func (n *Node) Submit(task func(api.Operations)) {
 // protection against an insider, so it exists only for the harness's control run.
 func (n *Node) SetLayoutFrozen(isFrozen bool) {
 	n.loop.Run(func() { n.core.SetLayoutFrozen(isFrozen) })
+}
+
+// ObserveReads calls coordinator.Coordinator.ObserveReads. The observer runs in the event loop.
+func (n *Node) ObserveReads(observer coordinator.ReadObserver) {
+	n.loop.Run(func() { n.core.ObserveReads(observer) })
 }
 
 // GetClientRequestCount returns the number of requests that the public listener has received.
