@@ -58,6 +58,9 @@ func (endpoint *endpoint) encodeRequest(attempt *reply, httpRequest *fasthttp.Re
 	if request.ifNoneMatch != nil {
 		header.SetBytesV(fasthttp.HeaderIfNoneMatch, request.ifNoneMatch)
 	}
+	if request.allowsRecreation {
+		header.Set(publicapi.AllowRecreationHeader, "true")
+	}
 	if request.method == fasthttp.MethodPost {
 		header.SetContentType(cmp.Or(request.contentType, "application/json"))
 	}

@@ -24,7 +24,8 @@ type request struct {
 	// clusterID, unless empty, replaces that of the client.
 	clusterID string
 	// isIDReused means that the caller chose writeID, so an earlier call may have sent it.
-	isIDReused bool
+	isIDReused       bool
+	allowsRecreation bool
 }
 
 // reply is one attempt and, once it has passed through the call's channel, its result.

@@ -59,6 +59,11 @@ func IfAbsent() WriteOption {
 	return func(request *request) { request.ifNoneMatch = []byte("*") }
 }
 
+// AllowRecreation lets a Delete remove a key that a create-only token covers. That token can then create the key again.
+func AllowRecreation() WriteOption {
+	return func(request *request) { request.allowsRecreation = true }
+}
+
 // WithWriteID sets the write ID, to repeat a write whose outcome is unknown, or to persist the ID before
 // the write starts. An earlier call may have used the ID, so only the shard can then report OutcomeFailed.
 func WithWriteID(writeID string) WriteOption {

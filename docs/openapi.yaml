@@ -88,6 +88,7 @@ paths:
       description: Needs the write role.
       security: [token: []]
       parameters:
+        - {$ref: "#/components/parameters/AllowRecreation"}
         - {$ref: "#/components/parameters/IdempotencyKey"}
         - {$ref: "#/components/parameters/WriteID"}
       responses:
@@ -181,6 +182,7 @@ paths:
       description: Needs the write role.
       security: [token: []]
       parameters:
+        - {$ref: "#/components/parameters/AllowRecreation"}
         - {$ref: "#/components/parameters/IdempotencyKey"}
         - {$ref: "#/components/parameters/WriteID"}
       responses:
@@ -705,6 +707,7 @@ components:
     IfMatch: {name: If-Match, in: header, schema: {type: string}, description: "* or up to 16 entity tags."}
     IfNoneMatch: {name: If-None-Match, in: header, schema: {type: string}, description: "* or up to 16 entity tags."}
     IdempotencyKey: {name: Idempotency-Key, in: header, schema: {$ref: "#/components/schemas/UUID"}, description: "The write ID, which all attempts of a write share."}
+    AllowRecreation: {name: Shiftkv-Allow-Recreation, in: header, schema: {type: boolean}, description: "Deletes a key that a create-only token covers, which is otherwise a 403. That token can then create the key again."}
     WriteID: {name: Shiftkv-Write-Id, in: header, schema: {$ref: "#/components/schemas/UUID"}, description: "Overrides Idempotency-Key. Behind a proxy that may remove both, start the query with write_id instead."}
     Prefix: {name: prefix, in: query, schema: {type: string}, description: "Is intersected with the token's prefix."}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1}, description: "A page has at most 1,000 keys."}

@@ -490,7 +490,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | `status` named no cause for a shard without a lease | fixed | [missing-lease-has-no-diagnosis](bug-missing-lease-has-no-diagnosis.md) |
 | `cluster retire` accepted a successor that lacked writes | fixed | [retirement-loses-writes](bug-retirement-loses-writes.md) |
 | A node that missed the retirement served stale keys | fixed | [retired-cluster-serves-stale-keys](bug-retired-cluster-serves-stale-keys.md) |
-| A create-only token can create a deleted key again | open | [create-only-revives-deleted-key](bug-create-only-revives-deleted-key.md) |
+| A create-only token can create a deleted key again | fixed | [create-only-revives-deleted-key](bug-create-only-revives-deleted-key.md) |
 | A flood alone fired `ShiftkvReadsFailing` | fixed | [flood-fires-read-alert](bug-flood-fires-read-alert.md) |
 | A final token import kept a token that an earlier import had revived | fixed | [final-import-keeps-revoked-token](bug-final-import-keeps-revoked-token.md) |
 | A Raft message of a negative type made a node panic | fixed | [negative-raft-type](bug-negative-raft-type.md) |

@@ -13,7 +13,7 @@ A second `--prefix` silently replaced the first, and one stolen token overwrote 
 | **Chosen:** the write gets `If-None-Match: *`, and the coordinator refuses the token without it | The shard already decides that condition at the commit. |
 
 An import is refused without `if_absent`, and does not get it implicitly: a write reports its conflict, but an import would skip the keys and exit with 0.
-Tombstones are dropped at a flush, so a deleted key cannot be protected from a new creation.
+Tombstones are dropped at a flush, so [the keys of such a token are not deleted](bug-create-only-revives-deleted-key.md) by default.
 
 ## Prefixes
 

@@ -109,6 +109,8 @@ func TestUndoKeepsEveryLaterWriteOfOthers(t *testing.T) {
 	cluster.applyWrites(thief.client, "between=forged again")
 	cluster.applyWrites(cluster.client, "unseen")
 	cluster.requireRun(0, child.id, "token", "revoke", thief.id)
+	// The undo must also delete a key that a create-only token covers.
+	cluster.createArchivedToken("publisher", "--role", "write", "--create-only", "--prefix", "created", "--literal-prefix")
 
 	undo := []string{"backup", "undo", directory, "--token-id", thief.id, "--since", since}
 	cluster.requireRun(1, "is ambiguous", append(undo, "--since", strings.TrimSuffix(since, "Z"))...)

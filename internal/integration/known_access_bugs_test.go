@@ -48,13 +48,3 @@ func TestOldKeyOfAnAddedNodeIsRefused(t *testing.T) {
 	isAccepted := slices.Contains(c.getRosterEntry(3).PublicKeys, oldKey)
 	knownbug.ExpectFailure(t, "bug-added-node-has-old-key", getViolation(isAccepted, "peers accept the key of node 3 from before the offboarding"))
 }
-
-func TestCreateOnlyTokenCannotReviveADeletedKey(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	token := c.runCommand("token create --role write --create-only")
-	requirePut(t, c.getURL(0), token, "key", "genuine")
-	c.runDataCommand("delete key")
-	status, _ := sendRequest(http.MethodPut, c.getURL(0)+"/v1/kv/key", token, "forged")
-	knownbug.ExpectFailure(t, "bug-create-only-revives-deleted-key", getViolation(status == http.StatusOK, "the deleted key was created again"))
-}

@@ -2,6 +2,7 @@ package integration
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // startDataCommand runs a command with token against the public URL of the first node. It splits commandLine at spaces.
@@ -107,6 +109,39 @@ func TestCreateOnlyTokenChangesNoExistingKey(t *testing.T) {
 		}
 		requireValue(t, c.getURL(0), key, <-winners)
 	}
+}
+
+func TestCreateOnlyTokenCannotReviveADeletedKey(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	token := c.runCommand("token create --role write --holder cms --prefix a/ --prefix news/ --create-only")
+	requirePut(t, c.getURL(0), token, "news/article", "genuine")
+	backup := c.getPath("cluster.backup")
+	c.runDataCommand("backup create " + backup)
+	c.runDataCommand("backup restore --overwrite " + backup)
+	c.nodes[0].stop(t)
+	c.startNode(0)
+	c.waitUntilReady(0)
+	tokenID := wire.GetTokenID(sha256.Sum256([]byte(token)))
+	c.startDataCommand(c.token, "delete news/article").requireExit(t, 5, "create-only token "+tokenID)
+	if status, body := sendRequest(http.MethodPut, c.getURL(0)+"/v1/kv/news/article", token, "forged"); status != http.StatusPreconditionFailed {
+		t.Errorf("PUT returned %d, expected 412: %s", status, body)
+	}
+	c.startDataCommand(token, "delete --allow-recreation news/article").requireExit(t, 5, "cannot delete")
+	c.runDataCommand("delete newsletter")
+
+	for _, commandLine := range []string{
+		"delete --allow-recreation news/added",
+		"backup restore --delete-extra-keys " + backup,
+		"backup restore --delete-extra-keys --prefix news/ " + backup,
+	} {
+		requirePut(t, c.getURL(0), token, "news/added", commandLine)
+		c.runDataCommand(commandLine)
+		c.waitForStatus(c.getURL(0)+"/v1/kv/news/added", http.StatusNotFound)
+	}
+	requireValue(t, c.getURL(0), "news/article", "genuine")
+	c.runCommand("token revoke --holder cms")
+	c.runDataCommand("delete news/article")
 }
 
 func createKey(ctx context.Context, store *client.Client, key, value string, usesImport bool) (isStored bool, _ error) {

@@ -133,7 +133,8 @@ func (w *ClusterWriter) checkRecreatedKey(ctx context.Context, entry client.Entr
 func (w *ClusterWriter) writeKey(ctx context.Context, entry client.Entry, outcome UndoOutcome, version uint64, report ReportFunc) error {
 	err := w.cluster.RunRequest(ctx, func(ctx context.Context) (err error) {
 		if outcome == OutcomeDeleted {
-			_, err = w.cluster.Client.Delete(ctx, entry.Key, client.IfVersion(version))
+			// The key was absent before the undone writes, so a create-only token gains no right that it lacked then.
+			_, err = w.cluster.Client.Delete(ctx, entry.Key, client.IfVersion(version), client.AllowRecreation())
 		} else {
 			_, err = w.cluster.Client.Put(ctx, entry.Key, entry.Value, client.IfVersion(version))
 		}

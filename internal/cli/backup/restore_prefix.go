@@ -55,7 +55,7 @@ func deleteUnchangedKey(ctx context.Context, cluster bulk.Cluster, run *bulk.Run
 	}
 	current, err := cluster.Client.Head(ctx, key)
 	if err == nil && current.Version <= startVersion {
-		if _, err = cluster.Client.Delete(ctx, key, client.IfVersion(current.Version)); err == nil {
+		if _, err = cluster.Client.Delete(ctx, key, client.IfVersion(current.Version), client.AllowRecreation()); err == nil {
 			deletedCount.Add(1)
 		}
 	}

@@ -103,9 +103,14 @@ func newDeleteCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	flags := addWriteFlags(command)
+	allowsRecreation := command.Flags().Bool("allow-recreation", false, "delete the key although a create-only token can then create it again")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		options := flags.getOptions(command)
+		if *allowsRecreation {
+			options = append(options, client.AllowRecreation())
+		}
 		return flags.runWrite(command, flags.writeID, func(ctx context.Context, cluster *client.Client) (client.WriteResult, error) {
-			return cluster.Delete(ctx, arguments[0], flags.getOptions(command)...)
+			return cluster.Delete(ctx, arguments[0], options...)
 		})
 	}
 	return command

@@ -31,6 +31,8 @@ const (
 	WriteIDHeader = "Idempotency-Key"
 	// WriteIDCopyHeader overrides WriteIDHeader, which a proxy may remove or replace.
 	WriteIDCopyHeader = "Shiftkv-Write-Id"
+	// AllowRecreationHeader, with the value "true", lets a DELETE request remove a key that a create-only token covers.
+	AllowRecreationHeader = "Shiftkv-Allow-Recreation"
 	// ProblemHeader repeats the type of a problem, because a response to HEAD has no body.
 	ProblemHeader = "Shiftkv-Problem"
 	// RequestIDHeader is repeated in the response, so a client can detect one that belongs to another request.

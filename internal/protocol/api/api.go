@@ -147,13 +147,15 @@ type ReadResult struct {
 // WriteRequest stores Value under Key, or deletes Key.
 type WriteRequest struct {
 	// ID is zero if the client sent none. It is never a derived ID.
-	ID        wire.WriteID
-	Key       string
-	Value     []byte
-	IsDelete  bool
-	Condition wire.Condition
-	TokenHash wire.Digest
-	Origin    Origin
+	ID       wire.WriteID
+	Key      string
+	Value    []byte
+	IsDelete bool
+	// AllowsRecreation lets a deletion remove a key that a create-only token covers.
+	AllowsRecreation bool
+	Condition        wire.Condition
+	TokenHash        wire.Digest
+	Origin           Origin
 }
 
 // CreatesOnly reports that the shard commits the write only if the key is absent then.

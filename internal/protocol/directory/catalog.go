@@ -60,8 +60,10 @@ type Catalog struct {
 
 	endpoint *rpc.Endpoint
 	records  btree.Map[string, wire.Record]
-	tuning   Sizes
-	shards   int
+	// createOnlyPrefixes indexes the tokens of records.
+	createOnlyPrefixes *btree.BTreeG[createOnlyPrefix]
+	tuning             Sizes
+	shards             int
 	// genesisNodes have no record of their initial keys, because every release must derive the same first state.
 	genesisNodes  []wire.Node
 	genesisTokens []wire.Digest
@@ -156,7 +158,7 @@ func (c *Catalog) load(genesis *wire.Genesis) error {
 		if err := wire.DecodeDiskRecord(value, &record); err != nil {
 			return fmt.Errorf("catalog record %q: %w", key, err)
 		}
-		c.records.Set(record.Key, record)
+		c.setRecord(record)
 		c.Version = max(c.Version, record.Version)
 		return nil
 	})

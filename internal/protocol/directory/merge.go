@@ -32,13 +32,14 @@ func (c *Catalog) Merge(view *wire.View) {
 	delta := catalogDelta{needsRebuild: c.Version < c.laterVersion}
 	if view.Version.ReplacesCatalog(c.Version) || c.Version < compaction.Version {
 		c.records.Clear()
+		c.createOnlyPrefixes.Clear()
 		c.changes, delta.needsRebuild, delta.hasSettings = changeLog{startVersion: view.Version}, true, true
 		mutations = []env.Mutation{{Kind: env.MutationDeleteRange, Key: []byte(catalogDiskPrefix), End: []byte{catalogDiskPrefix[0] + 1}}}
 	} else {
 		c.changes.addView(view)
 	}
 	for _, record := range view.Records {
-		c.records.Set(record.Key, record)
+		c.setRecord(record)
 		delta.addRecord(c.Roster, record)
 		mutations = append(mutations, env.Mutation{Key: []byte(catalogDiskPrefix + record.Key), Value: wire.EncodeDiskRecord(&record)})
 	}

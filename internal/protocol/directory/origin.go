@@ -52,12 +52,12 @@ func (o *Origin) getEntry(descriptor *wire.Descriptor) *entry {
 
 // NewOrigin derives the first catalog and the first groups from genesis.
 func NewOrigin(genesis *wire.Genesis, sizes Sizes) *Origin {
-	catalog := &Catalog{Version: genesisVersion, tuning: sizes, shards: genesis.ShardCount, genesisNodes: genesis.Nodes}
+	catalog := &Catalog{Version: genesisVersion, tuning: sizes, shards: genesis.ShardCount, genesisNodes: genesis.Nodes, createOnlyPrefixes: newCreateOnlyIndex()}
 	for _, token := range genesis.Tokens {
 		catalog.genesisTokens = append(catalog.genesisTokens, token.Hash)
 	}
 	for _, record := range GetGenesisRecords(genesis) {
-		catalog.records.Set(record.Key, record)
+		catalog.setRecord(record)
 	}
 	catalog.decodeSettings()
 	catalog.rebuildRoster()
@@ -70,6 +70,6 @@ func NewOrigin(genesis *wire.Genesis, sizes Sizes) *Origin {
 
 func (o *Origin) copyCatalog(endpoint *rpc.Endpoint) *Catalog {
 	catalog := *o.catalog
-	catalog.endpoint, catalog.records = endpoint, *o.catalog.records.Copy()
+	catalog.endpoint, catalog.records, catalog.createOnlyPrefixes = endpoint, *o.catalog.records.Copy(), o.catalog.createOnlyPrefixes.Copy()
 	return &catalog
 }

@@ -116,7 +116,7 @@ type Token struct {
 	FormerChain string
 	// FurtherPrefixes is the rest of GetPrefixes.
 	FurtherPrefixes PrefixList
-	// IsCreateOnly restricts RoleWrite to storing keys that are absent.
+	// IsCreateOnly restricts RoleWrite to storing keys that are absent. While the token exists, its keys are not deleted by default.
 	IsCreateOnly bool
 	// IsProvisional marks a token from a predecessor's snapshot that was not final. A final one revokes it, unless it has it too.
 	IsProvisional bool

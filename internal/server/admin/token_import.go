@@ -35,7 +35,7 @@ func (s *Service) ImportTokens(ctx context.Context, actor wire.Token, request ad
 			return result, adminapi.ErrRefused.WithDetail("token %s can do more than write, and may have been revoked after the snapshot", GetTokenID(tokens[index].Hash))
 		}
 	}
-	_, err := s.updateCatalog(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
+	version, err := s.updateCatalog(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
 		if err := checkTokenSource(catalog, request.ClusterID); err != nil {
 			return update, err
 		}
@@ -44,6 +44,9 @@ func (s *Service) ImportTokens(ctx context.Context, actor wire.Token, request ad
 		}
 		return update, nil
 	})
+	if err == nil && !request.IsDryRun {
+		err = s.protectCoveredKeys(ctx, version, tokens)
+	}
 	if errors.Is(err, api.ErrShardFull) {
 		err = adminapi.ErrRefused.WithDetail("the catalog is full: revoke expired or unused tokens")
 	}

@@ -262,13 +262,26 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 			}
 			return update, err
 		}
-		if _, err := s.updateCatalog(ctx, actor, plan); errors.Is(err, api.ErrShardFull) {
+		version, err := s.updateCatalog(ctx, actor, plan)
+		if err == nil {
+			err = s.protectCoveredKeys(ctx, version, tokens)
+		}
+		if errors.Is(err, api.ErrShardFull) {
 			return adminapi.TokenList{}, adminapi.ErrRefused.WithDetail("the catalog is full: revoke expired or unused tokens")
 		} else if err != nil {
 			return adminapi.TokenList{}, err
 		}
 	}
 	return adminapi.TokenList{Tokens: describeTokens(tokens)}, nil
+}
+
+// protectCoveredKeys succeeds once no node can delete a key of a create-only token among tokens, which version contains.
+// A node with an older catalog would not refuse that deletion.
+func (s *Service) protectCoveredKeys(ctx context.Context, version wire.Version, tokens []wire.Token) error {
+	if slices.ContainsFunc(tokens, func(token wire.Token) bool { return token.IsCreateOnly }) && s.raiseCatalogFloors(ctx, version) > 0 {
+		return fmt.Errorf("a shard has not confirmed the new create-only token: %w", api.ErrUnavailable)
+	}
+	return nil
 }
 
 // mayHaveDepartedCreator also counts a relayout, because offboarding a user of a shared token only replaces that token.

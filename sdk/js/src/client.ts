@@ -10,6 +10,7 @@ import type {
   CallOptions,
   ClientConfig,
   Counters,
+  DeleteOptions,
   Item,
   Key,
   KnownVersions,
@@ -94,8 +95,8 @@ export class Client {
   }
 
   /** Removes `key`, and succeeds also if it is absent. Its results are those of `put`. */
-  delete(key: Key, options: WriteOptions = {}): Promise<SavedWrite> {
-    return this.writer.writeKey(key, { method: "DELETE" }, options);
+  delete(key: Key, options: DeleteOptions = {}): Promise<SavedWrite> {
+    return this.writer.writeKey(key, { method: "DELETE", allowsRecreation: options.allowRecreation === true }, options);
   }
 
   /**

@@ -93,6 +93,11 @@ export interface WriteOptions extends CallOptions {
   writeId?: string | undefined;
 }
 
+export interface DeleteOptions extends WriteOptions {
+  /** Deletes the key although a create-only token can then create it again. */
+  allowRecreation?: boolean | undefined;
+}
+
 export interface Item {
   value: Uint8Array;
   version: bigint;

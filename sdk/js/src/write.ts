@@ -26,7 +26,7 @@ type Result =
   | { outcome: "failed"; error: ShiftKVError | undefined }
   | { outcome: "unknown"; error: ShiftKVError };
 
-export type Mutation = { method: "PUT"; value: Value } | { method: "DELETE" };
+export type Mutation = { method: "PUT"; value: Value } | { method: "DELETE"; allowsRecreation: boolean };
 
 /** Sends writes, and determines their outcomes. */
 export class Writer {
@@ -208,6 +208,9 @@ function buildWriteRequest(key: Uint8Array, mutation: Mutation, writeId: string,
   }
   if (options.ifAbsent) {
     headers["If-None-Match"] = "*";
+  }
+  if (mutation.method === "DELETE" && mutation.allowsRecreation) {
+    headers["Shiftkv-Allow-Recreation"] = "true";
   }
   const body = mutation.method === "PUT" ? encodeValue(mutation.value) : undefined;
   if (body) {

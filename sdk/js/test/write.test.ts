@@ -208,3 +208,13 @@ test("a write states its length and repeats its ID", async (t) => {
     ["2", `?write_id=${writeId}&key=key`],
   );
 });
+
+test("a deletion allows a recreation only with the option", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, reportSaved);
+  await runUntilSettled(client.delete("key"));
+  await runUntilSettled(client.delete("key", { allowRecreation: true }));
+  assert.deepEqual(
+    requests.map(({ headers }) => headers.get("Shiftkv-Allow-Recreation")),
+    [null, "true"],
+  );
+});

@@ -59,6 +59,13 @@ class OperationTest(ClusterTestCase):
         self.assertGreater(self.client.delete(keys[0]), items[0].version)
         self.assertIsNone(reader.get(keys[0]))
 
+    def test_key_of_a_create_only_token_needs_allow_recreation(self):
+        cluster.run_command("token", "create", "--role=write", "--create-only", f"--prefix={self.key}/")
+        self.client.put(f"{self.key}/a", "value")
+        self.expect_error(WriteUnknownError, "forbidden", self.client.delete, f"{self.key}/a")
+        self.client.delete(f"{self.key}/a", allow_recreation=True)
+        self.assertIsNone(self.client.get(f"{self.key}/a"))
+
     def test_false_condition_is_a_conflict(self):
         old_version = self.client.put(self.key, "first", if_absent=True)
         version = self.client.put(self.key, "second", if_version=old_version)

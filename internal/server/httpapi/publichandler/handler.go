@@ -181,7 +181,8 @@ func newPreflightResponse() listener.Response {
 	return listener.Response{Status: http.StatusNoContent, ExtraHeaders: []listener.Header{
 		{Name: "Access-Control-Allow-Methods", Value: "GET, HEAD, PUT, DELETE, POST"},
 		{Name: "Access-Control-Allow-Headers", Value: "Authorization, Cache-Control, Content-Type, If-Match, If-None-Match, " +
-			publicapi.WriteIDHeader + ", " + publicapi.WriteIDCopyHeader + ", " + publicapi.SizeHeader + ", " + publicapi.RequestIDHeader + ", " + publicapi.ClusterIDHeader},
+			publicapi.WriteIDHeader + ", " + publicapi.WriteIDCopyHeader + ", " + publicapi.SizeHeader + ", " + publicapi.RequestIDHeader + ", " + publicapi.ClusterIDHeader + ", " +
+			publicapi.AllowRecreationHeader},
 		{Name: "Access-Control-Max-Age", Value: "86400"},
 	}}
 }

@@ -74,6 +74,8 @@ func (handler *Handler) checkWrite(request *listener.Request, pathSuffix, query 
 		write.Condition.IfNoneMatch = wire.VersionSet{IsPresent: true, IsWildcard: true}
 	}
 	if write.IsDelete {
+		value, _ := request.Headers.GetHeader(publicapi.AllowRecreationHeader)
+		write.AllowsRecreation = string(value) == "true"
 		return write, token, nil
 	}
 	return write, token, checkValueHeaders(request)
@@ -124,6 +126,10 @@ func (handler *Handler) submitWrite(request *listener.Request, write api.WriteRe
 	case api.OutcomeFailed, api.OutcomeNotAttempted, api.OutcomeExpired:
 		if token.IsCreateOnly && errors.Is(err, api.ErrPreconditionFailed) {
 			return result, publicapi.ErrPreconditionFailed.WithDetail("the key exists, and the token is create-only")
+		}
+		if protected, isProtected := errors.AsType[*api.ProtectedKeyError](err); isProtected {
+			return result, publicapi.ErrForbidden.WithDetail(`%v: overwrite it instead, or permit that with --allow-recreation or the header "%s: true"`,
+				protected, publicapi.AllowRecreationHeader)
 		}
 		return result, nodeaccess.GetProblem(err)
 	}

@@ -96,9 +96,22 @@ class Client:
         body = encode_bytes("value", value, 0, MAX_VALUE_SIZE)
         return self._write_key("PUT", key, body, format_condition(if_version, if_absent), write_id)
 
-    def delete(self, key: str | bytes, *, if_version: int | None = None, write_id: str | None = None) -> int:
-        """Delete `key`, which may be absent, with the outcomes of `put`."""
-        return self._write_key("DELETE", key, None, format_condition(if_version, False), write_id)
+    def delete(
+        self,
+        key: str | bytes,
+        *,
+        if_version: int | None = None,
+        write_id: str | None = None,
+        allow_recreation: bool = False,
+    ) -> int:
+        """Delete `key`, which may be absent, with the outcomes of `put`.
+
+        A key that a create-only token covers needs `allow_recreation`, because that token can then create it again.
+        """
+        headers = format_condition(if_version, False)
+        if allow_recreation:
+            headers["Shiftkv-Allow-Recreation"] = "true"
+        return self._write_key("DELETE", key, None, headers, write_id)
 
     def resolve(self, key: str | bytes, write_id: str) -> int:
         """Return or raise the outcome of an earlier write, as `put` does. A write that is still in progress fails."""
@@ -108,10 +121,10 @@ class Client:
         return self._wait_for_outcome(Request("POST", "/v1/resolve", headers, body), write_id)
 
     def _write_key(
-        self, method: str, key: str | bytes, body: bytes | None, condition: dict[str, str], caller_id: str | None
+        self, method: str, key: str | bytes, body: bytes | None, write_headers: dict[str, str], caller_id: str | None
     ) -> int:
         write_id = create_write_id() if caller_id is None else parse_write_id(caller_id)
-        headers = {**self._format_authorization(), **condition, "Idempotency-Key": write_id}
+        headers = {**self._format_authorization(), **write_headers, "Idempotency-Key": write_id}
         # If a proxy removed the ID from the headers and lost the response, `resolve` would call a saved write failed.
         target = "/v1/kv?" + urlencode({"write_id": write_id, "key": encode_key(key)})
         request = Request(method, target, headers, body)
