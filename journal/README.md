@@ -4,6 +4,8 @@ Each `bug-*.md` file describes one bug. The other files record design decisions 
 
 [The last recorded histories](independent-check-11.md) cover watches, the feed and the upgrade under faults.
 
+[Where the time goes](where-the-time-goes.md) divides the time of machines and reads at the full size, and [the handover of load](load-handover.md) keeps its generators on schedule.
+
 [The retry storm](retry-storm.md) shows what made slow nodes send more packets, and what each remedy gains.
 
 [Clients in a congestion](clients-in-a-congestion.md) explains why warm readers missed more reads than cold ones.

@@ -214,4 +214,5 @@ One machine holds 256 nodes at the normal rates, so it cannot answer these:
 1. Do 1,024 nodes with full shards hold four times the rates under attack, and what saturates first? That is the full size's load on a quarter of its nodes.
    `fourfold-rates.yaml` on 128 five-core machines, which keeps each machine's packet rate near that of the last series, answers it with a minute of each attack.
    It also tests the report's new tables on separate machines.
-2. Does the final design pass the whole of `full-scale.yaml`, and [where does its time go](where-the-time-goes.md)? Only 4,096 nodes can answer that, in the shape of the last series.
+2. The first such run was invalid, like all before it. Does [handing the load over](load-handover.md) keep the generators on schedule? Only many generators on busy hosts can show that, and repeating that run costs a third of the full size.
+3. Does the final design pass the whole of `full-scale.yaml`, and [where does its time go](where-the-time-goes.md)? Only 4,096 nodes can answer that, in the shape of the last series.

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -51,8 +52,8 @@ func requireSuccess(t *testing.T, err error) {
 	}
 }
 
-// startMachines runs content on two machines with nodes and one with the load. The calling goroutine's thread keeps the bridge's namespace.
-func startMachines(t *testing.T, content string, startDelay time.Duration, arguments ...string) (machines []*testMachine) {
+// startMachines runs content on two machines with nodes and generatorCount with the load. The calling goroutine's thread keeps the bridge's namespace.
+func startMachines(t *testing.T, content string, generatorCount int, startDelay time.Duration, arguments ...string) (machines []*testMachine) {
 	if testing.Short() || os.Geteuid() != 0 {
 		t.Skip("starts 10 node processes, as root")
 	}
@@ -63,9 +64,9 @@ func startMachines(t *testing.T, content string, startDelay time.Duration, argum
 	defer func() { _ = bridgeNamespace.Close() }()
 	bridge := &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: "bridge", Flags: net.FlagUp}}
 	requireSuccess(t, netlink.LinkAdd(bridge))
-	arguments = append(append([]string{"run"}, arguments...), writeScenario(t, content), "--machines", "192.0.2.1,192.0.2.2", "--load-machines", "192.0.2.3",
+	arguments = append(append([]string{"run"}, arguments...), writeScenario(t, content), "--machines", "192.0.2.1,192.0.2.2", "--load-machines", strings.Join([]string{"192.0.2.3", "192.0.2.4", "192.0.2.5"}[:generatorCount], ","),
 		"--start-time", time.Now().Add(startDelay).Format(time.RFC3339Nano))
-	for index := range 3 {
+	for index := range 2 + generatorCount {
 		machine, port := &testMachine{output: recording.Directory(t.TempDir())}, fmt.Sprint("port", index)
 		enterNewMachine(t, index, port, bridgeNamespace)
 		machine.command = exec.CommandContext(t.Context(), os.Args[0], append(arguments, "--machine-index", fmt.Sprint(index), "--output-dir", string(machine.output))...)
@@ -107,15 +108,15 @@ func waitForReport(t *testing.T, machines []*testMachine, expectedCode int, expe
 
 func TestOneCommandOnEachMachineGivesTheVerdict(t *testing.T) {
 	t.Parallel()
-	machines := startMachines(t, severalMachinesScenario, 6*time.Second, "--allow-invalid")
+	machines := startMachines(t, severalMachinesScenario, 3, 6*time.Second, "--allow-invalid")
 	result := waitForReport(t, machines, 0, "PASSED")
-	operations, err := history.ReadFiles(machines[2].output.ListHistoryPaths()...)
+	operations, err := history.ReadFiles(slices.Concat(machines[2].output.ListHistoryPaths(), machines[3].output.ListHistoryPaths(), machines[4].output.ListHistoryPaths())...)
 	requireSuccess(t, err)
 	if result.Traffic.AllReads.Count == 0 || result.History.OperationCount != len(operations) || len(result.Timeline.FaultedNodes[report.FaultSlowMachine]) == 0 {
 		t.Errorf("the report has %+v and the faults %v, expected %d operations and slow machines", result.History, result.Timeline.FaultedNodes, len(operations))
 	}
 	text, err := os.ReadFile(filepath.Join(string(machines[0].output), "report.txt"))
-	for _, title := range []string{"## Readers' dials", "## Counters of the unattacked nodes"} {
+	for _, title := range []string{"## Phases", "## Readers' dials", "## Counters of the unattacked nodes"} {
 		if !strings.Contains(string(text), title) {
 			t.Errorf("report.txt has no table %q: %v\n%s", title, err, text)
 		}
@@ -128,7 +129,7 @@ func TestOneCommandOnEachMachineGivesTheVerdict(t *testing.T) {
 func TestRunWithALateGeneratorIsStoppedAndStillChecked(t *testing.T) {
 	t.Parallel()
 	// The start leaves no time for a measurement, which would stop the run earlier on a busy machine.
-	machines := startMachines(t, strings.Replace(severalMachinesScenario, "duration: 6s", "duration: 10m", 1), time.Second)
+	machines := startMachines(t, strings.Replace(severalMachinesScenario, "duration: 6s", "duration: 10m", 1), 1, time.Second)
 	generator := machines[2]
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -150,7 +151,7 @@ func TestRunWithALateGeneratorIsStoppedAndStillChecked(t *testing.T) {
 
 func TestScheduleWaitsForAMachineThatIsPreparedLate(t *testing.T) {
 	t.Parallel()
-	machines := startMachines(t, severalMachinesScenario, time.Second, "--allow-invalid")
+	machines := startMachines(t, severalMachinesScenario, 1, time.Second, "--allow-invalid")
 	requireSuccess(t, machines[1].command.Process.Signal(syscall.SIGSTOP))
 	time.Sleep(14 * time.Second) // The startup phase would be over.
 	requireSuccess(t, machines[1].command.Process.Signal(syscall.SIGCONT))

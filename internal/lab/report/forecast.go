@@ -21,8 +21,9 @@ const (
 
 // MachineFigures is what one machine has measured so far of the two figures that decide Validity.
 type MachineFigures struct {
-	Machine     int  `json:"machine"`
-	IsGenerator bool `json:"is_generator"`
+	Machine int `json:"machine"`
+	// HasFixedLoad is set for a generator that cannot hand its load over to others.
+	HasFixedLoad bool `json:"has_fixed_load"`
 	// Speed is from before the run, or nil.
 	Speed *machinespeed.Speed `json:"speed,omitempty"`
 	// AttackStolenShare covers the first AttackDuration of the attack phase.
@@ -42,7 +43,7 @@ func ForecastInvalidRun(figures []MachineFigures, machineCount int) (reason stri
 				machine.Machine, machine.LateCount, MaxGeneratorLag, machine.ExpectedCount)
 		}
 		// In a short measurement, one stall can exceed the limit at p99.9 by chance.
-		if machine.IsGenerator && machine.Speed != nil && machine.Speed.LagP99 > MaxGeneratorLag {
+		if machine.HasFixedLoad && machine.Speed != nil && machine.Speed.LagP99 > MaxGeneratorLag {
 			return fmt.Sprintf("machine %d is too slow for a generator: %v", machine.Machine, machine.Speed)
 		}
 		if machine.Speed != nil && machine.Speed.StolenShare > maxStolenShare {

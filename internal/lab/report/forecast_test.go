@@ -24,7 +24,7 @@ func TestOnlyFiguresBeyondTheLimitsForecastAnInvalidRun(t *testing.T) {
 		"steal during":           {[]MachineFigures{stolenDuring, stolenDuring, stolenDuring}, "3 of 4 machines in the attack phase"},
 		"brief steal":            {[]MachineFigures{stolenBriefly, stolenBriefly, stolenBriefly}, ""},
 		"lagging nodes":          {[]MachineFigures{{Speed: lagging}}, ""},
-		"lagging generator":      {[]MachineFigures{{Machine: 3, IsGenerator: true, Speed: lagging}}, "machine 3 is too slow"},
+		"lagging generator":      {[]MachineFigures{{Machine: 3, HasFixedLoad: true, Speed: lagging}}, "machine 3 is too slow"},
 		"late share at limit":    {[]MachineFigures{{LateCount: 100, ExpectedCount: 100_000}}, ""},
 		"late share above limit": {[]MachineFigures{{LateCount: 101, ExpectedCount: 100_000}}, "101 operations over 50ms late"},
 	} {

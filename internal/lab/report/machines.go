@@ -56,6 +56,7 @@ var (
 	}
 	generatorRole = machineRole{"Generators", "read.warm", append(slices.Clip(commonFigures),
 		newRatioFigure("cpu_%", 100, "machine.harness_seconds", "machine.core_seconds"),
+		newRateFigure("paused", "machine.paused_seconds"),
 		newRateFigure("dials", "machine.tcp_dials"),
 		newRateFigure("repeats", "attempt.hedge", "attempt.retry"),
 		newRateFigure("late", "read.late"),

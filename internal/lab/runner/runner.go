@@ -136,7 +136,7 @@ func Run(parent context.Context, options Options) (err error) {
 	}()
 	for _, setUp := range []func(context.Context) error{
 		r.openRecord, r.startValidityMonitor, r.createCluster, r.configureClientTLS, r.openFirewall, r.startZoneDelays, r.startLinks,
-		r.createGenerator, r.startClockMeasurement, r.waitForStart, r.startNodes, r.startScrapes, r.startSeries,
+		r.createGenerator, r.startClockMeasurement, r.waitForStart, r.startNodes, r.startScrapes, r.startSeries, r.startHandover,
 	} {
 		if err := setUp(ctx); err != nil {
 			return cmp.Or(context.Cause(ctx), err)

@@ -42,7 +42,7 @@ func (r *runner) startValidityMonitor(ctx context.Context) error {
 	if r.Exchange == nil {
 		return nil
 	}
-	figures := report.MachineFigures{Machine: r.Topology.MachineIndex, IsGenerator: r.Topology.LoadIndex >= 0}
+	figures := report.MachineFigures{Machine: r.Topology.MachineIndex, HasFixedLoad: r.Topology.LoadIndex >= 0 && !r.canHandOverLoad()}
 	if duration := min(maxSpeedMeasurementDuration, time.Until(r.StartTime)/2); duration >= time.Second {
 		speed, err := machinespeed.MeasureSpeed(ctx, duration)
 		if err != nil {

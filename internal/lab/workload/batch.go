@@ -90,7 +90,7 @@ func (g *Generator) sampleKeys(sampleSize int) []history.KeyIndex {
 }
 
 // RunSweep reads the scenario's sample of the keys once, in random order, evenly spaced from start to end.
-// It skips the reads that were due before the call, and returns the number of reads that it sent.
+// It skips the reads that were due before the call or during a pause of this generator, and returns the number of reads that it sent.
 func (g *Generator) RunSweep(ctx context.Context, start, end time.Time) (sentCount int) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
@@ -102,6 +102,9 @@ func (g *Generator) RunSweep(ctx context.Context, start, end time.Time) (sentCou
 		}
 		if !timing.SleepUntil(ctx, scheduled) {
 			break
+		}
+		if g.Weights.GetOwnShare() == 0 {
+			continue
 		}
 		reader := g.pickReaders(random).pooled.pickClient(random)
 		requests.Go(func() { _ = g.readKey(context.WithoutCancel(ctx), reader, keys[index], history.PhaseSweep, scheduled) })

@@ -75,8 +75,7 @@ func (g *Generator) runTrial(ctx context.Context, rate float64, trialIndex uint6
 	defer stopTrial()
 	var writes sync.WaitGroup
 	writes.Go(func() {
-		writeRate := g.workload.WritesPerNode * float64(g.config.Scenario.NodeCount)
-		g.runWrites(ctx, g.newRandom(streamWrites|trialIndex<<4), writeRate, history.PhaseCalibration)
+		g.runWrites(ctx, g.newRandom(streamWrites|trialIndex<<4), g.workload.WritesPerNode, history.PhaseCalibration)
 	})
 	var answerCount, missCount atomic.Int64
 	random := g.newRandom(streamReads | trialIndex<<4)

@@ -17,6 +17,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/calltrace"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
+	"github.com/jorvik-press/shiftkv/internal/lab/loadshare"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 	"github.com/jorvik-press/shiftkv/internal/lab/series"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
@@ -55,6 +56,9 @@ type Config struct {
 
 // Generator is safe for concurrent use.
 type Generator struct {
+	// Weights decides which part of the open-loop load this generator sends.
+	Weights *loadshare.Table
+
 	config   Config
 	workload scenario.Workload
 	keys     keyspace.Keyspace
@@ -94,7 +98,8 @@ func NewGenerator(config Config) (*Generator, error) {
 	}
 	s := config.Scenario
 	g := &Generator{
-		config: config, workload: s.Workload, writers: writers, readLog: newReadLog(config),
+		Weights: loadshare.NewTable(config.Index, config.Count),
+		config:  config, workload: s.Workload, writers: writers, readLog: newReadLog(config),
 		keys:          keyspace.Keyspace{Seed: s.Seed, PreloadedCount: s.Keys.Count},
 		ranking:       keyspace.NewZipf(s.Keys.Count, s.Workload.ZipfExponent),
 		knownVersions: make([]atomic.Uint64, min(s.Keys.Count+1, knownVersionCount)),

@@ -47,7 +47,7 @@ func (g *Generator) CountLateOperations(maxLag, remaining time.Duration) (lateCo
 	for _, burst := range g.workload.Bursts {
 		readFactor = max(readFactor, burst.ReadFactor)
 	}
-	rate := g.scaleRate(g.workload.ReadsPerNode*readFactor + g.workload.WritesPerNode)
+	rate := (g.workload.ReadsPerNode*readFactor + g.workload.WritesPerNode) * float64(g.config.Scenario.NodeCount) / float64(g.config.Count)
 	keys := g.config.Scenario.Keys
 	return lateCount, expectedCount + int(rate*max(0, remaining.Seconds())) + min(keys.Count, keys.SweepCount)/g.config.Count
 }

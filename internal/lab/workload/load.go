@@ -83,7 +83,7 @@ func (g *Generator) RunLoad(ctx context.Context) {
 	var streams sync.WaitGroup
 	streams.Go(func() { g.runReads(ctx) })
 	streams.Go(func() {
-		g.runWrites(ctx, g.newRandom(streamWrites), g.scaleRate(g.workload.WritesPerNode), history.PhaseLoad)
+		g.runWrites(ctx, g.newRandom(streamWrites), g.workload.WritesPerNode, history.PhaseLoad)
 	})
 	if g.workload.HottestKeyWrites > 0 {
 		streams.Go(func() { g.runHottestKeyWrites(ctx) })
@@ -97,9 +97,9 @@ func (g *Generator) RunLoad(ctx context.Context) {
 	streams.Wait()
 }
 
-// scaleRate converts a rate for each node to this generator's rate.
+// scaleRate converts a rate for each node to this generator's current rate.
 func (g *Generator) scaleRate(ratePerNode float64) float64 {
-	return ratePerNode * float64(g.config.Scenario.NodeCount) / float64(g.config.Count)
+	return ratePerNode * float64(g.config.Scenario.NodeCount) * g.Weights.GetOwnShare()
 }
 
 // getAttackOffset returns the time since the start of the attack phase. It is negative before that.
@@ -159,15 +159,15 @@ func (g *Generator) runReads(ctx context.Context) {
 	})
 }
 
-func (g *Generator) runWrites(ctx context.Context, random *rand.Rand, rate float64, phase history.Phase) {
-	runOpenLoop(ctx, random, func(time.Time) float64 { return rate }, func(scheduled time.Time) request {
+func (g *Generator) runWrites(ctx context.Context, random *rand.Rand, ratePerNode float64, phase history.Phase) {
+	runOpenLoop(ctx, random, func(time.Time) float64 { return g.scaleRate(ratePerNode) }, func(scheduled time.Time) request {
 		return g.drawWrite(random, g.drawKey(random, scheduled), phase, scheduled)
 	})
 }
 
 func (g *Generator) runHottestKeyWrites(ctx context.Context) {
-	random, rate := g.newRandom(streamHottestKey), g.workload.HottestKeyWrites/float64(g.config.Count)
-	runOpenLoop(ctx, random, func(time.Time) float64 { return rate }, func(scheduled time.Time) request {
+	random := g.newRandom(streamHottestKey)
+	runOpenLoop(ctx, random, func(time.Time) float64 { return g.workload.HottestKeyWrites * g.Weights.GetOwnShare() }, func(scheduled time.Time) request {
 		return g.drawWrite(random, 0, history.PhaseLoad, scheduled)
 	})
 }
@@ -179,7 +179,7 @@ func (g *Generator) runHotKeyWriters(ctx context.Context) {
 		if offset := g.getAttackOffset(instant); offset < hotKey.FirstWrite || offset >= g.config.Scenario.Duration {
 			return 0
 		}
-		return float64(hotKey.WriterCount) * hotKey.WritesPerWriter / float64(g.config.Count)
+		return float64(hotKey.WriterCount) * hotKey.WritesPerWriter * g.Weights.GetOwnShare()
 	}
 	runOpenLoop(ctx, random, getRate, func(scheduled time.Time) request {
 		return g.drawWrite(random, g.keys.GetHotKey(), history.PhaseLoad, scheduled)

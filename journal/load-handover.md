@@ -1,0 +1,31 @@
+# Generators hand their load over when their host stalls them
+
+## The problem
+
+Every run of over 1,000 nodes at the full rates was invalid, because the hosts stalled 5 to 10 of its 38 generators. The readers at all other generators missed nothing.
+One generator that is 50 ms late in 0.1% of its operations decides the run, and `full-scale.yaml` has 27,000 generator-seconds.
+
+## What the run of `4cb61cca` showed
+
+It had 171 machines, with steal and late reads for every 5 s.
+
+- **Lag needs a high steal.** Of the 5 s steps with over 30 late reads, every one had at least 40% of steal. No generator that stayed under 40% lagged by over 11 ms.
+- **That steal takes seconds to build up.** The two worst generators went from about 20% to 54 and 60% in one step, and had no late read in it. The other four had crossed 25% at least a minute before such a step.
+- It belongs to the host. Two generators had the same steal in every step.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Larger generators | [No gain.](full-scale.md#89f5c53d-no-miss-at-a-generator-on-schedule-and-invalid) |
+| Choose the generators by a measurement before the run | Its correlation with the later steal was 0.26. Of the best 28 machines, eight later passed 45%. |
+| Choose them by a rehearsal under the real load | The correlation was 0.87 over the next three minutes. But of the best 26 machines in a window of 20 s, one usually passed 35% within those minutes, and the run lasts 14. |
+| Keep the generators' cores spinning | Not tried. It would take more of a shared host for no work. |
+| Count only the generators on schedule | That changes the rule, so it decides no gate. |
+| **Move the load while the steal is high (chosen)** | Below. |
+
+A generator pauses within a second of passing 25%, and the others take over its rate within another. While paused, it measures the steal under a synthetic load, because an idle machine shows little on any host.
+It resumes after 10 s under 12%, over 15 s.
+
+The rule of validity is unchanged: every operation that any generator schedules counts toward its lag and toward the gates. The decision never sees a request's result, so it cannot hide a collapse of the cluster.
+It does remove readers on starved machines from the run, which is its purpose. Machines with nodes keep whatever steal they get. The total rate is low by one generator's share for about a second after each pause.
