@@ -1,6 +1,6 @@
 # A group or an object that is blocked before it moves never moves
 
-**Open. Found by** a review of [offboarding](offboarding-decisions.md) (KB71), a [release run](release-runs.md) at 80 ms (KB84), and the [full-scale run](full-scale.md), with 470 errors on 41 old keys (KB88).
+**Open. Found by** a review of [offboarding](offboarding-decisions.md) (KB71), a [release run](runs-of-a136937.md) at 80 ms (KB84), and the [full-scale run](full-scale.md), with 470 errors on 41 old keys (KB88).
 
 **Cause.** The insider's knowledge holds until the next rotation or relocation. A block that starts before then also prevents that move. Reads give an explicit error
 while it lasts. With a group, that includes keys written after the cutoff, against A1.

@@ -1,6 +1,6 @@
 # An invalid run hid a collapse
 
-**Found by** a review of the [release runs](release-runs.md) (KB104): every collapse of `overload` and `tls-connections` was reported as `invalid`.
+**Found by** a review of the [release runs](runs-of-a136937.md) (KB104): every collapse of `overload` and `tls-connections` was reported as `invalid`.
 
 **Cause.** A lagging generator withdrew all timing verdicts, but a collapse's retries can cause that lag.
 

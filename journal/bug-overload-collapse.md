@@ -1,6 +1,6 @@
 # An overload of the whole cluster collapsed its goodput
 
-**Partly fixed. Found by** the [release runs](release-runs.md) of `overload` (KB59) and `tls-connections` (KB60), an independent run of each, and the [hedging model](hedge-storms.md) (KB61). No run gave a wrong answer.
+**Partly fixed. Found by** the [release runs](runs-of-a136937.md) of `overload` (KB59) and `tls-connections` (KB60), an independent run of each, and the [hedging model](hedge-storms.md) (KB61). No run gave a wrong answer.
 
 ## Causes and fixes
 

@@ -1,6 +1,6 @@
 # Attack runs on 256 nodes miss reads for causes that are not established
 
-**Open. Found by** the [release runs](release-runs.md) (KB80, KB81), and by these runs on one 32-core machine. No test reproduces them. None gave a wrong answer.
+**Open. Found by** the [release runs](runs-of-a136937.md) (KB80, KB81), and by these runs on one 32-core machine. No test reproduces them. None gave a wrong answer.
 
 | Run | Missed reads | Circumstances |
 |---|---|---|

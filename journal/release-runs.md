@@ -1,63 +1,34 @@
-# The runs of `a136937`
+# The runs before the release
 
-[Performance](../docs/performance.md) has the figures, and [the cost of each format](cost-of-formats.md) those of `insider`. This page has what failed, and what is known about it.
+[Performance](../docs/performance.md) has the current figures. This page has every run on one machine behind them, with the failed and invalid ones.
+[The earlier figures](earlier-figures.md) and [the runs of `a136937`](runs-of-a136937.md) preceded them.
 
-## Generating the data
+In the tables, the warm p99.9 is that of the worst 5 s, the lag is the generator's at p99.9, and "busy" is the whole machine during the attack.
 
-An import of 200 million keys would take 45 minutes of the whole cluster. Each machine now derives every placement from the cluster's ID, and computes a digest
-only where one of its nodes stores it. One four-core machine wrote its 17 GB of 200 million keys in 188 s. The first version kept a shard's copies in memory,
-and ran out of it at 256 nodes, where a machine holds two thirds of all objects. A test relocates and reads a generated cluster; nothing compares it with an import byte for byte.
+## Small trials of `46657d86`
 
-## Rehearsals at full density
+These looked for broken scenarios, on a 32-core machine that also ran builds, tests and other clusters. No run had a safety violation.
 
-| Nodes, commit | Result |
-|---|---|
-| 256, `dad6efd` | Invalid. Two four-core generators were half busy before the block, and never caught up. A generator costs about 420 µs a read, the machine's network tunnel included. |
-| 1,024, `edf3003` | Invalid. [Hedges](hedge-storms.md) tripled the requests at the block's onset. The flood cut the goodput to 15%, and it did not recover. |
-| 1,024, `b6f105f`, 2 minutes of attack | Passed, with no miss in 7.8 million reads. The machines had 5 cores instead of 4, so that is not the code's gain alone. |
-| 1,024, `a136937`, 20 minutes | Passed. |
-
-Before 4,096 nodes:
-
-- The flood is too weak. Each connection waits for its answer, a node lets excess reads wait, and lossy targets lose the flood's own packets. 256 connections a target
-  delivered 331 requests/s on average, and 512 delivered 499, of 925. Even the unlimited floods reach only about 1,090 reads/s a target.
-- Memory peaked at 244 of 256 MiB. During the flood the median rose from about 32 to 45 ms, and the load ratio with it. The write results were still growing.
-- With 20 nodes a machine, the tunnel's one thread was 43% busy, so a machine saturates at about twice its normal packets. 200 five-core machines and 56 six-core
-  generators would need about 470 core-hours.
-
-## Failures
-
-| Run | Observation | Cause |
-|---|---|---|
-| `overload` and `overload-handshakes`, three seeds each | A9 of 17, 20 and 10%, and of 17, 7 and 22%. The generators lagged by 105 to 2,105 ms. | A read limit with a target of 20 ms [gave 102 to 184%](shared-processors.md), before a fix of the gate's windows, but [collapsed an attack's onset in the model](hedge-storms.md). With 200 ms, nodes probably refuse too late. All 64 nodes also shared one tunnel. |
-| `flooded-leader`, seed 23 | 1 miss in 1,041,681 reads | Unknown. The history was not kept. |
-| `flood-large`, seed 23 | 1 miss, of a key from before the cutoff | Unknown |
-| `probing`, seed 23 | 6,619 misses within 12 s | Unknown. A build and other clusters ran on four other cores then. |
-| `probing`, seeds 21 to 23 | A3 of 4.63, 4.45 and 4.51 | With 5 shards, many nodes peak at 700 peer requests/s, probably those in two groups. The busiest also ran about twice their barriers. |
-| `tls-connections`, three seeds | All invalid: 1,190,022, 289,000 and 0 misses | Four or five six-core generators lagged by 5,849, 3,310 and 89 ms. |
-| `stolen-secrets` | One pass, and three inconclusive controls | The intruder's requests predated this version's messages. Both are fixed, and the next complete run passed. |
-| `stolen-secrets`, seed 25, on 18 cores beside the test suite | The cluster was overloaded, and one shard did not rotate for 130 s. | Elections ran about once a second, which probably restarted the rotation each time. So a lasting overload can keep a known group in place. The same seed passed on the idle machine. |
-| Three runs with packet loss, and two at a round trip of 80 ms | The snapshot phase was too short. At 80 ms, about a fifth of the reads then missed. | A late snapshot names current groups, so the attack probably blocked one shard. With a longer phase, no read missed. The final read at 80 ms then reached only 98% of the keys in its 35 s. |
-
-`block-peers` ran on one seed, and `density` not at all.
-
-## Rejected: a new order of members in each slot
-
-A member inherits every slot of the unresponsive members before it in the group. Commit `5170503` shuffled that order for each slot. It lowered A3 of
-`probing` from 4.45 to 4.16 in one run, which still fails, and was reverted. Groups without common nodes would probably meet the gate, but a known layout would then predict the next group.
-
-That commit changes no write, yet its other schedule fails three simulator tests. So they show weaknesses of the present code, none of which gives a wrong answer:
-
-- `TestFloodedLeaderIsReplacedWithinOneSecond`: a write took 1.2 s, probably because its relay was the flooded leader.
-- `TestWritesStayMergedWhileTheLeaderStalls`: 400 writes became 150 commands, against a limit of 80.
-- `TestFreshValuesSettleInBatchesAndLeaveNoGarbage`: one object of 2,422 was not deleted.
-
-## Twice the readers
-
-The CPU time of a read fell to 0.61, not to a half. [Fresh values](fresh-values.md) saved most of the writes' cost, and [frequent barriers](read-path.md) spent part of that on the median.
-[The profile is flat](wakeups.md), at about 10 datagrams a read. With a 20 s attack and one run for each rate, the previous release had no miss at 1.25 times the rates, and
-`03f5f10` none during the attack at 1.5. The other trials were invalid, so neither limit is known.
-
-At saturation, reads cost a third more than before, on 3 nodes and on 64. That is not profiled.
-
-Commit `079f044` has the rejected fourth early hedge.
+| Scenario | Nodes | Attack | Seed | Verdict | Missed reads | Median | Warm p99.9 | A3 | Lag | Steal | Busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `chaos` | 32 | 180 s | 101 | passed, invalid | 25,714 of 152,396 | 54.8 ms | 3,146 ms | 1.77 | 998 ms | 2.3% | 62% |
+| `demo` | 40 | 10 s | 101 | passed | 0 of 3,995 | 7.4 ms | 819 ms | 1.51 | 10 ms | 0.6% | 75% |
+| `flood-distinct` | 32 | 25 s | 101 | passed | 0 of 139,468 | 10.2 ms | 111 ms | 1.24 | 6 ms | 0.7% | 73% |
+| `flood-handshakes` | 32 | 40 s | 101 | passed | 0 of 151,238 | 18.7 ms | 1,516 ms | 1.20 | 18 ms | 1.9% | 92% |
+| `flood-large` | 32 | 40 s | 101 | passed | 0 of 128,001 | 10.1 ms | 215 ms | 1.27 | 6 ms | 1.4% | 73% |
+| `flood-one-shard` | 32 | 40 s | 101 | passed | 0 of 152,521 | 9.9 ms | 62 ms | 1.29 | 6 ms | 1.0% | 72% |
+| `flood-spread` | 32 | 40 s | 101 | passed | 0 of 157,026 | 11.5 ms | 545 ms | 1.21 | 7 ms | 2.3% | 80% |
+| `flood-watches` | 32 | 60 s | 101 | **failed A8** | 0 of 182,207 | 10.5 ms | 78 ms | 1.22 | 6 ms | 3.8% | 69% |
+| `followers-reconnecting` | 32 | 60 s | 101 | passed | 0 of 244,274 | 12.7 ms | 216 ms | 1.30 | 7 ms | 3.4% | 76% |
+| `followers-reconnecting` | 32 | 60 s | 101 | **failed A1, A4, W3**, invalid | 151,679 of 307,679 | 1,876.0 ms | 2,490 ms | 1.54 | 612 ms | 0.1% | 69% |
+| `hot-shard` | 32 | 25 s | 101 | passed | 0 of 139,502 | 10.3 ms | 217 ms | 1.29 | 5 ms | 0.8% | 73% |
+| `mirror-gap` | 16 | 90 s | 101 | passed | 0 of 45,433 | 4.8 ms | 1,647 ms | 1.06 | 13 ms | 4.2% | 42% |
+| `mirror` | 32 | 180 s | 101 | **failed success, mirror-lag**, invalid | 72,314 of 160,316 | 1,028.1 ms | 2,785 ms | 1.70 | 564 ms | 0.3% | 72% |
+| `phones-blocked` | 32 | 40 s | 101 | **failed A1** | 1 of 142,092 | 98.3 ms | 1,499 ms | 1.37 | 9 ms | 2.4% | 90% |
+| `power-loss` | 24 | 180 s | 102 | passed, invalid | 30,476 of 65,528 | 1,036.3 ms | 2,425 ms | 2.09 | 319 ms | 0.9% | 81% |
+| `probing` | 32 | 60 s | 101 | **failed A1, A4, A5, A7**, invalid | 118,298 of 184,305 | 2,007.0 ms | 2,507 ms | 2.02 | 944 ms | 0.6% | 69% |
+| `probing` | 32 | 90 s | 101 | passed | 0 of 219,571 | 12.0 ms | 340 ms | 1.79 | 7 ms | 4.7% | 81% |
+| `stolen-secrets` | 32 | 25 s | 101 | **failed A1**, invalid | 2,441 of 130,574 | 10.9 ms | 2,073 ms | 1.35 | 151 ms | 1.4% | 47% |
+| `stolen-secrets` | 32 | 60 s | 102 | passed | 0 of 194,646 | 9.5 ms | 217 ms | 1.33 | 5 ms | 3.9% | 74% |
+| `tls-connections` | 32 | 60 s | 101 | **failed A1** | 9 of 269,015 | 18.4 ms | 2,007 ms | 1.38 | 48 ms | 2.3% | 85% |
+| `upgrade-kills` | 32 | 771 s | 101 | **failed A1, A4, reads**, invalid | 442,521 of 976,093 | 876.5 ms | 4,751 ms | 1.83 | 2,398 ms | 1.7% | 75% |

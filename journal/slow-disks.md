@@ -79,7 +79,7 @@ No check finds every planted bug, so all three stay. A dash means that the model
 
 ## Real nodes
 
-These ran at `6e13d49` on one idle 32-core machine with one disk, and all were valid. [Performance](../docs/performance.md#slow-machines) has the three runs of 256 nodes.
+These ran at `6e13d49` on one idle 32-core machine with one disk, and all were valid. [The earlier figures](earlier-figures.md#slow-machines) have the three runs of 256 nodes.
 The following ran at the same time as each other, once each, with seed 914. The release was not run with this fault, so they show no gain by themselves.
 
 | Scenario | Missed reads | Writes within 5 s |

@@ -57,7 +57,7 @@ All have 128 nodes on a 32-core machine, which was idle unless noted, and no vio
 | `bedf379b` | `followers`, 1 | Invalid, with the generator 1.4 s late: 90.7% within 1 s, and 28,064 misses of A1 |
 | `bedf379b` | `followers-reconnecting`, 1 | Invalid, 2.8 s late: 57.0%, the longest 51 s, and 157,083 misses. Each follower made about 25 attempts in 140 s. |
 | `bedf379b` | `flood-watches`, 1 | 99.79%, no miss, A3 2.86, but A8 1.65 |
-| `d63934bd` | `followers`, 1 and 3 | Passed, as in [the figures](../docs/performance.md#followers) |
+| `d63934bd` | `followers`, 1 and 3 | Passed, as in [the figures](earlier-figures.md#followers) |
 | `d63934bd` | `followers-reconnecting`, 2 | A1 and A3 held, and W3 did not: 97.9% |
 | After `544752c4` | `flood-watches`, 1, with a sweep of 15,000 keys | Passed: 99.82%, no miss, A3 3.16, A8 1.18 |
 | After `544752c4` | The same with a sweep of every key, and almost no flood | A8 1.31 |
