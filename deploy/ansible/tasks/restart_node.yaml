@@ -14,6 +14,7 @@
 - name: Wait until the node is ready
   ansible.builtin.uri:
     url: "{{ shiftkv_public_url | default(hostvars.localhost.public_urls[identity.node_id]) }}/readyz"
+    ca_path: "{{ lookup('env', 'SHIFTKV_CA_FILE') or omit }}"
     timeout: 2
   register: readiness
   when: awaits_readiness and restart is not unreachable
