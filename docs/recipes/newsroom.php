@@ -48,6 +48,9 @@ function sendAttempt(string $url, array $headers, ?string $value, int &$retryAft
         },
     ] + ($value === null ? [] : [CURLOPT_CUSTOMREQUEST => 'PUT', CURLOPT_POSTFIELDS => $value]));
     $body = curl_exec($handle);
+    if ($body === false) {
+        error_log("$url: " . curl_error($handle));
+    }
     $retryAfter = (int) ($received['retry-after'] ?? 0);
     $isBound = $body !== false
         && ($received['shiftkv-cluster-id'] ?? '') === $clusterId

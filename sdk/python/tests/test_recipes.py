@@ -163,3 +163,8 @@ class PythonTest(ProgramChecks, RecipeTestCase):
 
 class PHPTest(ProgramChecks, RecipeTestCase):
     program = ("php", "newsroom.php")
+
+    def test_network_error_is_printed_with_its_url(self):
+        urls = self.start_proxy(lambda _: None)
+        output = self.run_command(*self.format_publish_command("a"), urls=urls, is_error_expected=True)
+        self.assertRegex(output, re.escape(urls[0]) + r"/v1/kv\S*: \w+")
