@@ -51,7 +51,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The public URL of the node with the ID in the label peer is blocked, or has an invalid certificate.
+          summary: The public URL of node {{ $labels.peer }} is blocked, or has an invalid certificate. The other labels name the node that probed it.
           runbook: docs/runbook.md#attack
 
       - alert: ShiftkvNodeNotReady

@@ -478,6 +478,14 @@ tests:
       - expr: count by (alertname, peer) (ALERTS{alertname=~".*PublicURL.*", alertstate="firing"})
         eval_time: 12m
         exp_samples: [{labels: '{alertname="ShiftkvPublicURLDown", peer="1"}', value: 1}]
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: ShiftkvPublicURLDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: shiftkv, instance: a, peer: "1"}
+            exp_annotations:
+              summary: The public URL of node 1 is blocked, or has an invalid certificate. The other labels name the node that probed it.
+              runbook: docs/runbook.md#attack
 
   # The nodes accept connections only from a load balancer.
   - interval: 1m
