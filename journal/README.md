@@ -20,6 +20,8 @@ Each `bug-*.md` file describes one bug. The other files record design decisions 
 
 [The fixes of earlier releases](earlier-fixes.md) lists what each of them cost.
 
+[A walk through the manual](manual-walkthrough.md) lists where a new reader got stuck, and what the design pages had wrong.
+
 The tables give the state of every reported bug. An impossible fix has its argument in the linked file.
 
 ## Reproduction scripts of 17a5f10
