@@ -506,5 +506,9 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Clients that do not read fill the kernel's memory beyond `memory_limit` | open | [unsent-bytes-outside-memory-limit](bug-unsent-bytes-outside-memory-limit.md) |
 | One slow probe keeps a client in a far zone | fixed | [one-probe-hides-near-zone](bug-one-probe-hides-near-zone.md) |
 | W3 is missed when half of the followers of 128 nodes on one machine reconnect at once | mitigated, not measured again | [watch-clients](watch-clients.md#runs) |
+| A change had the time of a leader's wrong clock | fixed | [change-has-wrong-clock](bug-change-has-wrong-clock.md) |
+| An undo reported success while the thief was still writing | fixed | [undo-misses-racing-thief](bug-undo-misses-racing-thief.md) |
+| An undo revived a key that its owner had deleted | fixed | [undo-reverts-identical-write](bug-undo-reverts-identical-write.md) |
+| Maintenance traffic exceeds the limit of A6 | open | [maintenance-exceeds-limit](bug-maintenance-exceeds-limit.md) |
 | A relayout does not move the change feed | open | [feed-stays-at-known-holders](bug-feed-stays-at-known-holders.md) |
 | A batch stops the last reachable holders while nodes are absent | open, in part fixed | [batch-stops-last-copies](bug-batch-stops-last-copies.md) |
