@@ -37,6 +37,8 @@ type call struct {
 	answer, lastFailure *reply
 	// isWithheld is set while the policy allows no first attempt.
 	isWithheld bool
+	// newCallCounter is a field of client.counters until lockClient has counted the call, and then nil.
+	newCallCounter *uint64
 
 	// The remaining fields describe the current request, which is nil once no attempt may start.
 	request  *request
@@ -48,23 +50,32 @@ func (client *Client) newCall(ctx context.Context) *call {
 	return &call{client: client, ctx: ctx, timer: time.NewTimer(time.Hour), replies: make(chan *reply, 1), wakeups: make(chan struct{}, 1), stopped: make(chan struct{})}
 }
 
+// startCall leaves the start of the policy to lockClient.
 func (client *Client) startCall(ctx context.Context, request *request) *call {
-	call, timeout, counter := client.newCall(ctx), defaultReadTimeout, &client.counters.Reads
-	if call.class = &client.reads; request.needsToken {
-		call.class, timeout, counter = &client.writes, defaultWriteTimeout, &client.counters.Writes
+	call, timeout := client.newCall(ctx), defaultReadTimeout
+	if call.class, call.newCallCounter = &client.reads, &client.counters.Reads; request.needsToken {
+		call.class, call.newCallCounter, timeout = &client.writes, &client.counters.Writes, defaultWriteTimeout
 	}
-	call.startedAt, call.trace = time.Now(), calltrace.GetTrace(ctx)
+	call.request, call.startedAt, call.trace = request, time.Now(), calltrace.GetTrace(ctx)
 	var hasDeadline bool
 	if call.deadline, hasDeadline = ctx.Deadline(); !hasDeadline {
 		call.deadline = call.startedAt.Add(timeout)
 	}
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	now := client.getTime()
-	*counter++
-	client.scheduleRefresh(now)
-	call.startPolicy(request, now)
 	return call
+}
+
+// lockClient locks client.mutex for the owner, and counts a new call and starts its policy. An answered call thus locks
+// that mutex, which all calls share, only twice.
+func (call *call) lockClient() (now time.Duration) {
+	client := call.client
+	client.mutex.Lock()
+	if now = client.getTime(); call.newCallCounter != nil {
+		*call.newCallCounter++
+		call.newCallCounter = nil
+		client.scheduleRefresh(now)
+		call.startPolicy(call.request, now)
+	}
+	return now
 }
 
 func (call *call) startPolicy(request *request, now time.Duration) {
@@ -81,15 +92,23 @@ func (call *call) sendWakeup() {
 
 // replaceRequest restarts the schedule for request. Replies to earlier requests still arrive.
 func (call *call) replaceRequest(request *request) {
-	call.client.mutex.Lock()
+	if call.request == nil && request == nil {
+		return
+	}
+	now := call.lockClient()
 	defer call.client.mutex.Unlock()
+	if call.finishRequest(now); request != nil {
+		call.startPolicy(request, now)
+	}
+}
+
+// finishRequest needs client.mutex.
+func (call *call) finishRequest(now time.Duration) {
 	if call.request != nil {
 		call.traceAttempts()
-		call.policy.Finish(call.client.getTime())
+		call.policy.Finish(now)
 	}
-	if call.request, call.attempts = nil, nil; request != nil {
-		call.startPolicy(request, call.client.getTime())
-	}
+	call.request, call.attempts = nil, nil
 }
 
 func (call *call) stop() {
@@ -133,9 +152,8 @@ func (call *call) acceptReply(reply *reply) *reply {
 
 // startDueAttempts returns the time until it must run again.
 func (call *call) startDueAttempts() time.Duration {
-	client := call.client
-	client.mutex.Lock()
-	now, firstIndex := client.getTime(), len(call.attempts)
+	client, firstIndex := call.client, len(call.attempts)
+	now := call.lockClient()
 	call.policy.ReviewDownloads(&call.downloads, call.deadline.Sub(client.createdAt), now)
 	for url, isDue := call.policy.StartAttempt(now); isDue; url, isDue = call.policy.StartAttempt(now) {
 		if client.counters.Attempts++; call.pendingCount > 0 {
@@ -216,14 +234,17 @@ func (call *call) updatePolicy(attempt *reply, update func(now time.Duration)) {
 	}
 }
 
+// recordAnswer also finishes the current request.
 func (call *call) recordAnswer(answer *reply) {
-	call.answer = answer
-	call.updatePolicy(answer, func(now time.Duration) {
+	client, now := call.client, call.lockClient()
+	defer client.mutex.Unlock()
+	if call.answer = answer; call.isCurrentAttempt(answer) {
 		call.policy.RecordAnswer(answer.index, now)
-		if url, isDue := call.client.selector.StartZoneProbe(call.class, now); isDue {
-			go call.client.measureRoundTrip(call.client.getEndpoint(url))
+		if url, isDue := client.selector.StartZoneProbe(call.class, now); isDue {
+			go client.measureRoundTrip(client.getEndpoint(url))
 		}
-	})
+	}
+	call.finishRequest(now)
 }
 
 func (call *call) recordFailure(failure *reply) {

@@ -90,7 +90,7 @@ type Client struct {
 	importWindow, scanWindow importWindow
 
 	// mutex guards the remaining fields, and the policy of each call.
-	mutex         sync.Mutex
+	mutex         spinningMutex
 	list          *EndpointList
 	selector      *hedging.Selector
 	reads, writes hedging.Class

@@ -71,7 +71,9 @@ func TestErrorsOfALostShardCloseNoConnection(t *testing.T) {
 			network.runReads(readCount, 5*time.Second)
 			idleCount := 0
 			for _, endpoint := range network.client.endpoints {
+				endpoint.pool.mutex.Lock()
 				idleCount += len(endpoint.pool.idle)
+				endpoint.pool.mutex.Unlock()
 			}
 			// Some rarely used connections expire.
 			if network.dialCount > 2*idleCount {
