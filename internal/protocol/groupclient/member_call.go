@@ -25,6 +25,8 @@ type MemberCall struct {
 	SelectRelay func(group wire.GroupAddress) wire.NodeID
 	// SlotWidth, if above 1, is the number of members that share each time slot.
 	SlotWidth uint8
+	// IsShardHot gives every member equal slots, because this shard then causes most of the load of each.
+	IsShardHot bool
 	// Trace, unless nil, is charged for the call.
 	Trace *rpc.Trace
 	// LocalRound, unless nil, is the late first attempt from TryStartLocalRead.
@@ -112,7 +114,7 @@ func (call *memberCall) selectMember(group wire.GroupAddress) wire.NodeID {
 		if call.SlotWidth > 1 {
 			first = c.endpoint.Random.IntN(int(call.SlotWidth))
 		}
-		ordered := orderSlotMembers(members, group.ID, c.getSlot())
+		ordered := orderSlotMembers(members, group.ID, c.getSlot(), func(node wire.NodeID) bool { return !call.IsShardHot && c.hasMaxGroupCount(node) })
 		if len(call.tried) < NearAttemptCount {
 			c.moveNearFirst(call.Shard, ordered)
 		}

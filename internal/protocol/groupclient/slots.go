@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -15,6 +16,9 @@ const (
 	// slotsPerMember is the number of slots that each member serves in a cycle. Independent draws load the members
 	// unevenly, and with one slot each an attacker could count the members in a blocked set (journal/probing.md).
 	slotsPerMember = 3
+	// Above maxBalancedShardCount, a node learns of other shards' rotations seconds late. Nodes would then disagree on the
+	// groups of a member, and so on the member of a slot, which costs barriers. See journal/load-ratio.md.
+	maxBalancedShardCount = 16
 )
 
 func (c *Client) getSlot() uint64 {
@@ -38,20 +42,50 @@ func (c *Client) GetSiteShare(shard wire.ShardID) float64 {
 	return float64(c.moveNearFirst(shard, members)) / float64(len(members))
 }
 
+// hasMaxGroupCount reports whether node is in as many groups of data shards as the membership limit allows.
+func (c *Client) hasMaxGroupCount(node wire.NodeID) bool {
+	roster, shardCount := c.directory.Catalog.Roster, c.directory.GetShardCount()
+	if shardCount > maxBalancedShardCount {
+		return false
+	}
+	groupCount := 0
+	for shard := wire.ShardID(1); c.directory.HasShard(shard); shard++ {
+		if slices.Contains(c.directory.GetMembers(shard), node) {
+			groupCount++
+		}
+	}
+	return groupCount >= placement.GetMembershipLimit(len(roster.Order), shardCount, roster.GroupSize)
+}
+
 // orderSlotMembers returns the member of slot, and then the others in an order that all nodes share and that changes
 // with each slot. In a fixed order, one member would inherit all slots of the unresponsive ones before it.
-func orderSlotMembers(members []wire.NodeID, group wire.GroupID, slot uint64) []wire.NodeID {
-	ordered, first := slices.Clone(members), getSlotMember(len(members), group, slot)
+//
+// The members that satisfy isLoaded come last, except in one of each member's slotsPerMember slots.
+func orderSlotMembers(members []wire.NodeID, group wire.GroupID, slot uint64, isLoaded func(wire.NodeID) bool) []wire.NodeID {
+	ordered, position := slices.Clone(members), getCyclePosition(len(members), group, slot)
+	first := position % len(members)
 	ordered[0], ordered[first] = ordered[first], ordered[0]
 	others := ordered[1:]
 	rand.New(rand.NewPCG(uint64(group), slot)).Shuffle(len(others), func(first, second int) {
 		others[first], others[second] = others[second], others[first]
 	})
-	return ordered
+	if position < len(members) {
+		return ordered
+	}
+	unloaded, loaded := ordered[:0], make([]wire.NodeID, 0, len(members))
+	for _, member := range ordered {
+		if isLoaded(member) {
+			loaded = append(loaded, member)
+		} else {
+			unloaded = append(unloaded, member)
+		}
+	}
+	return append(unloaded, loaded...)
 }
 
-// getSlotMember returns the index of the member of slot. The secret group ID shuffles the slots of each cycle.
-func getSlotMember(memberCount int, group wire.GroupID, slot uint64) int {
+// getCyclePosition returns a number below memberCount times slotsPerMember, which occurs once in each cycle of that many
+// slots. The secret group ID shuffles each cycle.
+func getCyclePosition(memberCount int, group wire.GroupID, slot uint64) int {
 	cycleLength := uint64(memberCount * slotsPerMember)
 	position := int(slot % cycleLength)
 	rand.New(rand.NewPCG(slot/cycleLength, uint64(group))).Shuffle(int(cycleLength), func(first, second int) {
@@ -62,5 +96,5 @@ func getSlotMember(memberCount int, group wire.GroupID, slot uint64) int {
 			position = first
 		}
 	})
-	return position % memberCount
+	return position
 }

@@ -61,7 +61,7 @@ func (r *relay) locateBatch(reads []relayedRead) {
 	}
 	s.groups.CallMember(groupclient.MemberCall{
 		Shard: r.shard, Class: wire.ClassRead, Deadline: call.deadline, SlotWidth: call.request.SlotWidth, Latency: &s.locateLatency,
-		BuildRequest: call.buildRequest, Done: call.handleReply, Trace: call.trace,
+		BuildRequest: call.buildRequest, Done: call.handleReply, Trace: call.trace, IsShardHot: r.kind != wire.RelayForKey,
 	})
 }
 
