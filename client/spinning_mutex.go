@@ -1,13 +1,18 @@
 package client
 
-import "sync"
+import (
+	"runtime"
+	"sync"
+)
 
-// maxSpinCount takes about 20 µs, which is less than the wake-up of a goroutine on another processor.
-const maxSpinCount = 20_000
+// spinsPerProcessor takes about a microsecond. Each further processor may be ahead of a waiter.
+const spinsPerProcessor = 640
+
+var maxSpinCount = spinsPerProcessor * runtime.GOMAXPROCS(0)
 
 // spinningMutex guards critical sections of a few microseconds that many processors enter. A sync.Mutex spins for under a
 // microsecond, and not at all while other goroutines are runnable. Its waiters then sleep, and after a millisecond each
-// Unlock waits for the wake-up of the next one. That halves the reads of a client. See journal/large-machines.md.
+// Unlock waits for the wake-up of the next one. On 32 cores that halves a client's reads. See journal/large-machines.md.
 type spinningMutex struct{ sync.Mutex }
 
 // Lock implements sync.Locker.
