@@ -14,6 +14,7 @@ import (
 
 // The leader receives nothing, or a tenth of its messages, but its heartbeats still go out.
 func TestFloodedLeaderIsReplacedWithinOneSecond(t *testing.T) {
+	t.Parallel()
 	for name, lossRate := range map[string]float64{"all inbound messages lost": 1, "90% lost": 0.9} {
 		t.Run(name, func(t *testing.T) {
 			config := newConfig()
@@ -71,6 +72,7 @@ func (f *fixture) countPeerReadRequests() (count int) {
 
 // The blocked tenth changes in every slot, too fast for the failure detector, so only hedges avoid it.
 func TestFastMovingBlockStaysWithinPeerRequestRatio(t *testing.T) {
+	t.Parallel()
 	const readRate, duration = 9400, 2 * time.Second
 	config := newConfig()
 	config.NodeCount, config.ShardCount, config.CacheSize, config.Tuning.GroupSize = 256, 16, 1<<20, 27
@@ -111,6 +113,7 @@ func TestFastMovingBlockStaysWithinPeerRequestRatio(t *testing.T) {
 // foundationdb#1045: a third of all reads go to one key, present or absent, while the holders of its old
 // page and value are blocked. Tuning is the default, so the members must detect the hot shard themselves.
 func TestHotKeyIsRelayedWithinLoadRatio(t *testing.T) {
+	t.Parallel()
 	for name, hotKey := range map[string]history.KeyIndex{"present": 0, "absent": 5000} {
 		t.Run(name, func(t *testing.T) {
 			config := newConfig()

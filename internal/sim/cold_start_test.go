@@ -123,6 +123,7 @@ func (f *fixture) restartAllOnSlowDisks() {
 
 // An election on these disks takes longer than the interval at which some member of the group repeats its recovery.
 func TestLargeGroupElectsALeaderOnSlowDisksAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
 	runOnSeeds(t, newWholeClusterGroupConfig(), 4, func(f *fixture) {
 		f.restartAllOnSlowDisks()
 		// The recovered group itself must save the write. The next test covers its successors.

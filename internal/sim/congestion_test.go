@@ -48,6 +48,7 @@ func TestHedgedWriteIsAppendedOnce(t *testing.T) {
 }
 
 func TestCongestionLowersPeerTraffic(t *testing.T) {
+	t.Parallel()
 	const duration = 4 * time.Second
 	for _, test := range []struct {
 		roundTrip time.Duration

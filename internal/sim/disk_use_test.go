@@ -22,6 +22,7 @@ func (f *fixture) measureDiskUse() (byteCount int) {
 // Clients overwrite and delete without end, and a tenth of the deletion notices are lost. The mean disk
 // use in the last third of the run must not exceed that in the middle third by more than a quarter.
 func TestDiskUseLevelsOff(t *testing.T) {
+	t.Parallel()
 	const liveKeyCount = 40
 	for name, getKeys := range map[string]keySchedule{
 		"fixed keys": func(step history.KeyIndex) (history.KeyIndex, history.KeyIndex) {

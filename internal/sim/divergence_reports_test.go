@@ -54,6 +54,7 @@ func TestDivergenceOfARetiredGroupIsReported(t *testing.T) {
 
 // No other process retains a checkpoint or a group ID from the time of the loss.
 func TestDivergenceIsReportedAfterManyEpochsAndARestartOfAllNodes(t *testing.T) {
+	t.Parallel()
 	for _, lostEpochCount := range []wire.Epoch{0, 1, 5} {
 		t.Run(fmt.Sprint(lostEpochCount, " lost epochs"), func(t *testing.T) {
 			f := loseWrites(t, func(f *fixture) { f.rotate(lostEpochCount) })

@@ -49,6 +49,7 @@ func (s resetScript) tryResetWithout(lost []wire.NodeID) (wire.Generation, error
 
 // The separated nodes miss the later joins. They renew their leases if they are half of their roster, and k is 1.
 func TestGroupThatWasDrawnDuringJoinsNeverServesAfterItsReset(t *testing.T) {
+	t.Parallel()
 	for _, joinedCount := range []int{2, 24} {
 		half := (16 + joinedCount) / 2
 		for _, separatedCount := range []int{half - 2, half - 1, half} {

@@ -65,6 +65,7 @@ func startDisjointGroups(t *testing.T, seed uint64) (s resetScript, others []wir
 }
 
 func TestOldGroupIsFencedBeforeTheShardOpens(t *testing.T) {
+	t.Parallel()
 	for index, test := range []struct {
 		fault string
 		// separatedCount nodes suffer the fault, the 5 members first. The first removedCount leave the roster.

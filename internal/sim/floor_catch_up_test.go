@@ -73,6 +73,7 @@ func TestFloorCatchesUpBeforeWritesWithoutAnIDFillTheShard(t *testing.T) {
 }
 
 func TestResultOfAnIDFromBeforeAnOutageLastsFifteenMinutes(t *testing.T) {
+	t.Parallel()
 	const outage = time.Hour
 	for _, expected := range []api.Outcome{api.OutcomeSaved, api.OutcomeFailed} {
 		f := startShiftedFixture(t, 0, 0, func(id wire.WriteID) wire.Timestamp { return id.GetTimestamp().Add(outage) })

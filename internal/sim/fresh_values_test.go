@@ -105,6 +105,7 @@ func requireMergedWritesDuringStall(f *fixture) {
 
 // At the higher rate, flushes and value offloads store the same values concurrently.
 func TestFreshValuesSettleInBatchesAndLeaveNoGarbage(t *testing.T) {
+	t.Parallel()
 	for rate, maxSyncsPerWrite := range map[float64]int{40: 7, 600: 2} {
 		f := startLargeGroupFixture(t)
 		var writes []*sim.Write

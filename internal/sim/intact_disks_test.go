@@ -25,6 +25,7 @@ var (
 // A proposal of the sender times out. The holder restarts with an intact disk, and a copy sequence of its new process
 // commits. The sender's next proposal to the shard must not carry the old one.
 func TestIntactDiskIsNotRefilledAfterAProposalTimesOut(t *testing.T) {
+	t.Parallel()
 	for _, hasTimeout := range []bool{false, true} {
 		t.Run(fmt.Sprintf("hasTimeout=%t", hasTimeout), func(t *testing.T) {
 			config := newCopiesConfig(64)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestMemberThatLagsAtARotationCatchesUp(t *testing.T) {
+	t.Parallel()
 	const valueSize, writeInterval = 32 << 10, 3 * time.Millisecond
 	config := newLargeStateConfig(t, 3, 200_000, 0)
 	config.Tuning.CompactionBytes, config.Tuning.InlineValueSize, config.Tuning.RecentBudget = 1, valueSize, 1<<20

@@ -54,6 +54,7 @@ func runHotWrites(t *testing.T, networkLossRate, floodedLossRate float64) (cost 
 }
 
 func TestLossDoesNotMultiplyPeerBytes(t *testing.T) {
+	t.Parallel()
 	normal := runHotWrites(t, 0, 0)
 	for _, test := range []struct{ networkLossRate, floodedLossRate, maxRatio float64 }{
 		{0.01, 0, 1.15}, {0.05, 0, 1.5}, {0, 0.4, 1.25}, {0, 0.7, 1.25},

@@ -33,6 +33,7 @@ func TestPrecopiesCountTowardTheMembershipLimit(t *testing.T) {
 
 // Lost messages prolong each probe, so several leaders probe a node before any of them starts its pre-copy.
 func TestSimultaneousRotationsKeepTheMembershipLimit(t *testing.T) {
+	t.Parallel()
 	const roundCount, membershipLimit = 10, 2
 	config := newConfig()
 	config.NodeCount, config.ShardCount, config.Tuning.GroupSize, config.Settings.EpochDuration = 256, 5, 27, 4*time.Second

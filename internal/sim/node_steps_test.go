@@ -109,6 +109,7 @@ func TestKeysAreReplacedUnderAttack(t *testing.T) {
 }
 
 func TestKeyInUseStaysInTheCatalogDespiteCrashesAndLateRequests(t *testing.T) {
+	t.Parallel()
 	runOnSeeds(t, newNodeStepConfig(), 8, func(f *fixture) {
 		nodes := f.ListNodes()
 		f.Network.Conditions.DuplicationRate = 0.2

@@ -19,6 +19,7 @@ func TestRosterChangesAndResetsUnderFaults(t *testing.T) {
 }
 
 func TestOperatorSeedDeterminesTraceHash(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(firstOperatorSeed); seed < firstOperatorSeed+4; seed++ {
 		original, _ := runSeedInBubble(t, seed, Options{})
 		if replay, _ := runSeedInBubble(t, seed, Options{Trace: io.Discard}); replay.TraceHash != original.TraceHash {

@@ -41,6 +41,7 @@ func startWithTwoOutsideNodes(t *testing.T, isReserved bool) (_ *fixture, checkS
 
 // "ok-to-stop --wait" reserves the stop once checkStop is its only error.
 func TestStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
+	t.Parallel()
 	const checkCount = 5
 	f, checkStop := startWithTwoOutsideNodes(t, true)
 	f.RunFor(7 * time.Second)
@@ -55,6 +56,7 @@ func TestStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
 
 // "ok-to-stop --wait --reserve 0" reserves nothing.
 func TestUnreservedStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
+	t.Parallel()
 	const checkCount = 5
 	f, checkStop := startWithTwoOutsideNodes(t, false)
 	var checkError error

@@ -131,6 +131,7 @@ func TestFloodedKeepersAddAtMostTheirOwnBuckets(t *testing.T) {
 }
 
 func TestRateLimitHoldsAcrossDistantSites(t *testing.T) {
+	t.Parallel()
 	for _, limit := range []uint32{10, 500} {
 		t.Run(fmt.Sprint(limit), func(t *testing.T) {
 			config := newConfig()

@@ -9,6 +9,7 @@ import (
 )
 
 func TestFewHotKeysStayWithinLoadRatio(t *testing.T) {
+	t.Parallel()
 	result := startReadRun(t, readProfile{nodeCount: 256, keyCount: 7, storedKeyCount: 7, seconds: loadWindowSeconds}, 1).measureReads()
 	if result.errorCount > 0 || result.loadRatio > 3.2 {
 		t.Errorf("%v, expected no error and a load ratio of at most 3.2", result)
@@ -17,6 +18,7 @@ func TestFewHotKeysStayWithinLoadRatio(t *testing.T) {
 
 // Most nodes are in no group, and must still know that the latency is distance and not congestion.
 func TestDistantClusterReadsInTwoRoundTrips(t *testing.T) {
+	t.Parallel()
 	profile := readProfile{nodeCount: 48, shardCount: 1, keyCount: 2000, storedKeyCount: 2000, roundTrip: 80 * time.Millisecond, seconds: 5}
 	if result := startReadRun(t, profile, 1).measureReads(); result.errorCount > 0 || result.median > profile.roundTrip*5/2 {
 		t.Errorf("%v, expected no error and a median of at most 2.5 round trips", result)

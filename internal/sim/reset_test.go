@@ -91,6 +91,7 @@ func (s resetScript) requireClientsRefused() {
 }
 
 func TestLostShardIsRestoredAlone(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			config := newConfig()

@@ -11,6 +11,7 @@ import (
 
 // The old disks continue a group whose seal only node 0 knows, and all nodes restart before they meet.
 func TestWritesBeyondAKnownSealAreReportedAfterARestart(t *testing.T) {
+	t.Parallel()
 	for _, lostEpochCount := range []wire.Epoch{1, 3} {
 		t.Run(fmt.Sprint(lostEpochCount, " lost epochs"), func(t *testing.T) {
 			f := loseWrites(t, func(f *fixture) { f.rotate(lostEpochCount) })

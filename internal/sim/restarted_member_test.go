@@ -122,6 +122,7 @@ func TestLaggingMemberIsNotActive(t *testing.T) {
 
 // The leader compacts its log several times during the transfer of one snapshot.
 func TestLaggingMemberCatchesUpWithAFastLog(t *testing.T) {
+	t.Parallel()
 	const valueSize, writeInterval = 32 << 10, 3 * time.Millisecond
 	config := newLargeStateConfig(t, 3, 60_000, 0)
 	config.Tuning.CompactionBytes, config.Tuning.InlineValueSize, config.Tuning.RecentBudget = 1, valueSize, 1<<20

@@ -49,6 +49,7 @@ func TestRotationsWithoutOneNodeKeepWritesThroughAnOldDisk(t *testing.T) {
 // The node misses two rotations, so it has no state of the predecessor. Its restart starts the next rotation, whose
 // pre-copy requests arrive during the install. Either transfer takes longer than the interval of those requests.
 func TestRetainedMemberFetchesLargeStateDuringPrecopy(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{3, 5, 6} {
 		for _, isPredecessorServed := range []bool{true, false} {
 			t.Run(fmt.Sprintf("nodeCount=%d isPredecessorServed=%t", nodeCount, isPredecessorServed), func(t *testing.T) {

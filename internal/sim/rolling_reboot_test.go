@@ -10,6 +10,7 @@ import (
 
 // No process measures both before and after the step: the clocks have no majority in between, or their replies are lost.
 func TestPlacementIsExposedAfterARollingRebootCorrectsTheClocks(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		nodeCount          int
 		dropsClockRequests bool

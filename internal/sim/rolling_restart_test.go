@@ -180,6 +180,7 @@ func TestStopEndsInBoundedTimeWithoutAMajority(t *testing.T) {
 
 // Without the handover, the same restart must show what the limits detect.
 func TestRollingRestartCostsNoTimeout(t *testing.T) {
+	t.Parallel()
 	const readLimit, writeLimit, maxSlowShare = 20 * time.Millisecond, 250 * time.Millisecond, 0.002
 	for _, killsNodes := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -212,6 +213,7 @@ func TestStoppingLeaderHasASuccessorBeforeItsProcessEnds(t *testing.T) {
 
 // The fixture checks the invariants of Raft and the history. Some processes crash during their handover.
 func TestHandoverIsSafeOnAnUnreliableNetwork(t *testing.T) {
+	t.Parallel()
 	runOnSeeds(t, newConfig(), 10, func(f *fixture) {
 		f.SetLayoutFrozen(false)
 		conditions := f.Network.Conditions

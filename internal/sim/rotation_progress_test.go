@@ -33,6 +33,7 @@ func TestRotationOutlastsElections(t *testing.T) {
 
 // Any leader falls seconds behind, so it is replaced before it can finish a rotation, unless its timeouts grow.
 func TestOverloadedShardRotates(t *testing.T) {
+	t.Parallel()
 	const coreShare, readRate, writeRate, step, stepCount = 0.015, 1000, 60, 40 * time.Second, 3
 	config := newConfig()
 	config.NodeCount, config.Tuning.GroupSize, config.Settings.EpochDuration = 48, 17, 5*time.Second

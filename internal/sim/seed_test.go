@@ -113,6 +113,7 @@ func runSeeds(t *testing.T, first, count uint64, options Options) Report {
 }
 
 func TestSeedDeterminesTraceHash(t *testing.T) {
+	t.Parallel()
 	seedsByHash := map[uint64]uint64{}
 	for seed := uint64(1); seed <= 10; seed++ {
 		// A failing seed must replay exactly too, and TestSeeds reports the failure.

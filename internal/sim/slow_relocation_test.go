@@ -8,6 +8,7 @@ import (
 )
 
 func TestFlushesDoNotStarveASlowRelocation(t *testing.T) {
+	t.Parallel()
 	config := newConfig()
 	config.Tuning.PageSize = 64 << 10
 	f := startFixture(t, config)

@@ -16,6 +16,7 @@ import (
 
 // One node is down from before the first revocation until its tombstone has been dropped.
 func TestRevokedTokensLeaveCapacityForNewOnes(t *testing.T) {
+	t.Parallel()
 	config := newConfig()
 	config.NodeCount = 3
 	f := startFixture(t, config)

@@ -76,6 +76,7 @@ func TestFaultsThatNoGroupToleratesAreRefusedOrReported(t *testing.T) {
 
 // The largest groups still serve, recover and rotate while all of their faults happen at once.
 func TestLargestGroupSurvivesItsFaults(t *testing.T) {
+	t.Parallel()
 	const nodeCount, zoneCount = 256, 6
 	faults := placement.Faults{BlockedPercent: placement.MaxBlockedPercent, HasZoneLoss: true}
 	f := startSizedFixture(t, nodeCount, zoneCount, faults)

@@ -241,6 +241,7 @@ func runFollowersUnderAttack(t *testing.T, nodeCount, followersPerNode int, ramp
 
 // A tenth of the nodes get watches of keys that nobody else follows, and half of those nodes lose packets too.
 func TestFloodOfWatchesStaysAtItsNodes(t *testing.T) {
+	t.Parallel()
 	const followersPerNode, floodInterval, streamDuration = 20, 20 * time.Millisecond, 2 * time.Second
 	nodeCount := cmp.Or(*watchNodeCount, 40)
 	r := startWatchRun(t, nodeCount)
@@ -274,6 +275,7 @@ func TestFloodOfWatchesStaysAtItsNodes(t *testing.T) {
 
 // TestFollowersUnderAttack prints the simulated figures of journal/watches.md.
 func TestFollowersUnderAttack(t *testing.T) {
+	t.Parallel()
 	if *watchNodeCount == 0 {
 		runFollowersUnderAttack(t, 32, 20, time.Second)
 	} else {

@@ -37,6 +37,7 @@ var supersedingOperations = map[string]struct {
 
 // The only member outside the large zone is isolated, while the other nodes of its zone store and delete copies.
 func TestObjectsAreDeletedOnlyAfterAZoneConfirmation(t *testing.T) {
+	t.Parallel()
 	for name, operation := range supersedingOperations {
 		for outcome, isZoneLost := range map[string]bool{"zone lost": true, "member returns": false} {
 			t.Run(name+"/"+outcome, func(t *testing.T) {
@@ -79,6 +80,7 @@ func TestObjectsAreDeletedOnlyAfterAZoneConfirmation(t *testing.T) {
 
 // The worker of a relocation restarts while its deletions wait for the isolated member outside the large zone.
 func TestNearlyFullNodeKeepsUnconfirmedDeletionsAcrossARestart(t *testing.T) {
+	t.Parallel()
 	for _, outcome := range []string{"member returns", "restart before a reset", "restart after a reset", "restart during a reset"} {
 		t.Run(outcome, func(t *testing.T) {
 			s, others := startDisjointGroups(t, 1)

@@ -100,6 +100,7 @@ func TestWrittenKeyIsReadDuringTheLossOfItsLeadersZone(t *testing.T) {
 }
 
 func TestDistantReaderGetsAWrittenKeyDuringTheLossOfItsLeadersZone(t *testing.T) {
+	t.Parallel()
 	// A reader whose near zone is lost, or who hedges, connects to another zone.
 	const roundTrip, clientLatency = 150 * time.Millisecond, 2 * 150 * time.Millisecond
 	for seed := range uint64(10) {
