@@ -23,6 +23,8 @@ type Dialer struct {
 	RoundTrip time.Duration
 	// TLSConfig is nil if the nodes serve plain HTTP. Only DialNode uses it.
 	TLSConfig *tls.Config
+	// Quota, unless nil, limits the sockets of this and of other dialers.
+	Quota *SocketQuota
 
 	// AttemptCount counts the dials that got a socket, and the reuses of a pooled connection.
 	AttemptCount atomic.Int64
@@ -38,17 +40,13 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 		return nil, ctx.Err()
 	}
 	d.AttemptCount.Add(1)
-	connection, err := d.dialWithinFileLimit(ctx, network, address)
+	connection, err := d.dialWithinQuota(ctx, network, address)
 	if errors.Is(err, errTooManyConnections) {
 		d.AttemptCount.Add(-1)
 		d.FileLimitCount.Add(1)
 	}
 	if err != nil {
 		return nil, err
-	}
-	// A reset leaves no socket in TIME_WAIT, which would exhaust the ports of a machine with one address.
-	if err := connection.(*net.TCPConn).SetLinger(0); err != nil {
-		return nil, errors.Join(err, connection.Close())
 	}
 	if d.RoundTrip > 0 {
 		connection = &delayedConnection{Conn: connection, delay: d.RoundTrip}

@@ -14,8 +14,8 @@ import (
 // maxTableSize descriptors take 8 MiB of kernel memory. A container's limit may be a thousand times greater.
 const maxTableSize = 1 << 20
 
-// reservedFileCount is the number of file descriptors that the clients leave to the rest of the harness.
-const reservedFileCount = 1024
+// getReservedFileCount returns the number of file descriptors that the clients leave to the rest of the harness.
+func getReservedFileCount(limit syscall.Rlimit) uint64 { return min(1024, limit.Cur/4) }
 
 // fileLimitProbeInterval keeps the dials at the limit from queueing on the descriptor table.
 const fileLimitProbeInterval = 2 * time.Millisecond
@@ -47,12 +47,20 @@ func (d *Dialer) dialWithinFileLimit(ctx context.Context, network, address strin
 		var limit syscall.Rlimit
 		err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
 		controlError := socket.Control(func(descriptor uintptr) {
-			if err == nil && uint64(descriptor)+min(reservedFileCount, limit.Cur/4) > limit.Cur {
+			if err == nil && uint64(descriptor)+getReservedFileCount(limit) > limit.Cur {
 				err = errTooManyConnections
 				d.fileLimitReachedAt.Store(new(time.Now()))
 			}
 		})
 		return errors.Join(controlError, err)
 	}
-	return dialer.DialContext(ctx, network, address)
+	connection, err := dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	// A reset leaves no socket in TIME_WAIT, which would exhaust the ports of a machine with one address.
+	if err := connection.(*net.TCPConn).SetLinger(0); err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return connection, nil
 }

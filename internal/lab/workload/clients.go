@@ -54,7 +54,11 @@ func (c Config) newZoneDialer(zone int) *dialing.Dialer {
 	if len(c.ClientAddresses) == 0 {
 		return c.newDialer(nil)
 	}
-	return c.newDialer(c.ClientAddresses[zone])
+	dialer := c.newDialer(c.ClientAddresses[zone])
+	if len(c.socketQuotas) > 1 {
+		dialer.Quota = c.socketQuotas[zone]
+	}
+	return dialer
 }
 
 // buildWriterConfig describes a client with the token, which loses replyLossShare of its replies.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/contract/calltrace"
+	"github.com/jorvik-press/shiftkv/internal/lab/dialing"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
 	"github.com/jorvik-press/shiftkv/internal/lab/loadshare"
@@ -52,6 +53,9 @@ type Config struct {
 	Recorder                   *history.Recorder
 	// WrittenKeys were written by the earlier processes.
 	WrittenKeys []history.KeyIndex
+
+	// socketQuotas is indexed by zone. NewGenerator sets it.
+	socketQuotas []*dialing.SocketQuota
 }
 
 // Generator is safe for concurrent use.
@@ -91,7 +95,10 @@ type unknownWrite struct {
 }
 
 // NewGenerator returns an idle generator.
-func NewGenerator(config Config) (*Generator, error) {
+func NewGenerator(config Config) (_ *Generator, err error) {
+	if config.socketQuotas, err = dialing.NewSocketQuotas(config.getZoneCount()); err != nil {
+		return nil, err
+	}
 	writers, err := newWriterClients(config)
 	if err != nil {
 		return nil, err
