@@ -74,6 +74,26 @@ func TestYoungGroupRotatesWithinSecondsOfTheLossAndOfTheReturnOfAZone(t *testing
 	})
 }
 
+// The group tolerates two faults beside the zone. It cannot rotate, so only recoveries restore the votes.
+func TestShardSurvivesRestartsInTurnWhileAZoneIsLost(t *testing.T) {
+	config := newConfig()
+	config.NodeCount, config.ZoneCount, config.Tuning.GroupSize = 48, 3, 15
+	config.RoundTrips = sim.NewRoundTripMatrix(3, 30*time.Millisecond, 80*time.Millisecond, 150*time.Millisecond)
+	runOnSeeds(t, config, 3, func(f *fixture) {
+		f.SetLayoutFrozen(true)
+		survivors := excludeNodes(f.getMembers(), f.ListZoneNodes(0)...)
+		f.CutOffZone(0)
+		f.Crash(survivors[0])
+		f.RunFor(5 * time.Second)
+		for _, member := range survivors[2:] {
+			f.Crash(member)
+			f.Restart(member)
+			f.RunFor(3 * time.Second)
+			f.requireValue(survivors[1], 0, f.saveVia(survivors[1], f.NewPut(0, inlineSize)))
+		}
+	})
+}
+
 // Only one node outside the lost zone is down at the end, but the two restarted members cannot recover.
 func TestShardSurvivesRestartsJustAfterTheLossOfAZone(t *testing.T) {
 	config := newConfig()

@@ -53,6 +53,10 @@ type recoveryListener interface {
 //  3. No forgotten vote elects a second leader. If the other votes preceded the Raise, a reply shows their term, and the
 //     member moves above it. Otherwise one of them carries a larger fence set, which ends the candidacy.
 //
+// A verified round needs no intact member, because it shares a current one with every majority. That member has forgotten
+// nothing, or has restored it by these invariants. If it forgets the Raise later, its own recovery follows the election and
+// the vote in question, so it rejects that leader again, and its own incarnation enlarges the fence set.
+//
 // Until both rounds have ended, the member steps no Raft message and answers no barrier. docs/protocol.md numbers the rules.
 type recovery struct {
 	*membership

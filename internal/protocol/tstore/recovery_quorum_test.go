@@ -82,3 +82,36 @@ func TestDeadMemberLimit(t *testing.T) {
 		})
 	}
 }
+
+// Only 8 of 13 members run, and majority + k is 9. Each in turn loses its votes and entries, which the other 7 restore.
+func TestCurrentMembersRecoverAnotherBelowMajorityPlusK(t *testing.T) {
+	s := startScriptedGroup(t, 13, 13)
+	s.requireElection(1, nodeList{1, 2, 9, 10, 11, 12, 13})
+	s.requireCommittedWrite(nodeList{1, 2, 9, 10, 11, 12, 13})
+	s.stopMembers(9, 10, 11, 12, 13)
+	for id := wire.NodeID(1); id <= 8; id++ {
+		s.rollBackDisk(id)
+		s.requireProgress()
+		s.advanceClock(repeatTimeout)
+		if recovery := s.getGroup(id).recovery; recovery.isRecovering || recovery.isUnverified() {
+			t.Fatalf("member %d has isRecovering=%t and isUnverified=%t, expected neither", id, recovery.isRecovering, recovery.isUnverified())
+		}
+	}
+}
+
+// Of the running members, only 1 and 2 had the write. Member 2 must not count as current before it has that write again.
+func TestMemberBelowItsFloorVerifiesNoRound(t *testing.T) {
+	s := startScriptedGroup(t, 13, 13)
+	holders, others := nodeList{1, 2, 9, 10, 11, 12, 13}, nodeList{3, 4, 5, 6, 7, 8}
+	s.requireElection(1, holders)
+	s.requireCommittedWrite(holders)
+	s.dropMessages()
+	s.stopMembers(holders[2:]...)
+	s.rollBackDisk(2)
+	s.requireRecovery(append(nodeList{2, 1}, others...))
+	s.rollBackDisk(1)
+	s.requireNoProgress()
+	if !s.getGroup(1).recovery.isRecovering {
+		t.Fatal("member 1 has recovered, although no running member has the committed write")
+	}
+}

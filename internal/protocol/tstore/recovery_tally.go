@@ -73,20 +73,20 @@ func (t *recoveryTally) hasOldDisk() bool {
 	return lacksCommittedEntry || lacksFirstEntry
 }
 
-// needsAllMembers reports that the round relies on disks alone, and that the cluster is small or a disk is old. The
+// needsAllMembers takes a round that relies on disks alone, and reports that the cluster is small or a disk is old. The
 // first group of a cluster or a reset starts with a recovery, so it is exempt until a reply has an entry.
 func (t *recoveryTally) needsAllMembers() bool {
 	isNew := len(t.descriptor.PredecessorNodes) == 0 && !wire.InitialPosition.IsBefore(t.newest)
 	isSmall := len(t.directory.Catalog.Roster.Order) < t.config.SmallClusterLimit
-	if t.isVerified() {
-		return false
-	}
 	return isSmall && !isNew || t.hasOldDisk()
 }
 
-// hasQuorum requires majority + k replies, and counts at most k blank ones. Each of waivedNodes counts as an
-// intact reply, provided that a majority and all other members have replied.
+// hasQuorum requires a majority for a verified round. Any other needs majority + k replies, and counts at most k blank
+// ones. Each of waivedNodes counts as an intact reply, provided that a majority and all other members have replied.
 func (t *recoveryTally) hasQuorum(waivedNodes []wire.NodeID) bool {
+	if t.isVerified() && len(t.nodes) > 1 {
+		return t.replyCount >= t.majority
+	}
 	waivedCount := len(t.missingNodes)
 	if len(excludeNodes(t.missingNodes, waivedNodes...)) > 0 {
 		if t.needsAllMembers() {

@@ -106,3 +106,19 @@ func TestMemberIsRecoveringUntilFinalTermIsSynced(t *testing.T) {
 		t.Fatal("member 2 is recovering after its final term was synced")
 	}
 }
+
+// Member 3 is the only responder to the Raise of member 2 that also votes for candidate 1. It forgets that Raise before it votes.
+func TestVerifiedRoundOutlastsTheRollbackOfAResponder(t *testing.T) {
+	const term = 6
+	s := startScriptedGroup(t, 13, 13)
+	others := nodeList{8, 9, 10, 11, 12, 13}
+	s.campaignUntilTerm(term, nodeList{1, 2, 3, 4, 5, 6, 7})
+	s.exchangeMessages(nodeList{1, 2, 4, 5, 6, 7}, voteKinds...)
+	s.rollBackDisk(2)
+	s.requireRecovery(append(nodeList{2, 3}, others...))
+	s.rollBackDisk(3)
+	s.requireRecovery(append(nodeList{3, 2}, others...))
+	s.exchangeMessages(nodeList{1, 3}, voteKinds...)
+	s.requireElection(term, append(others, 2))
+	s.requireProgress()
+}
