@@ -10,8 +10,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 )
 
-// reconnectionTime is how long the clients of an isolated zone have to recover after its return. It is the gate of A7.
-const reconnectionTime = maxRecoverySeconds * time.Second
+// ReconnectionTime is how long the clients of an isolated zone have to recover after its return. It is the gate of A7.
+const ReconnectionTime = maxRecoverySeconds * time.Second
 
 // Zone describes the zone of the operations whose ClientZone is its index.
 type Zone struct {
@@ -65,7 +65,7 @@ func newZoneCounts(input *Input, schedule *schedule) []zoneCounts {
 	for _, fault := range input.Faults {
 		if fault.Kind == FaultIsolateZone {
 			interval := schedule.getFaultInterval(fault)
-			counts[fault.Zone].isolations = append(counts[fault.Zone].isolations, Interval{interval.Start, interval.End.Add(reconnectionTime)})
+			counts[fault.Zone].isolations = append(counts[fault.Zone].isolations, Interval{interval.Start, interval.End.Add(ReconnectionTime)})
 		}
 	}
 	return counts

@@ -110,5 +110,6 @@ func (r *runner) applyNetworkState(activeEvents []faultplan.Event) {
 	}
 	if r.generator != nil {
 		r.generator.SetReplyLossShare(replyLossShare)
+		r.generator.SetIsolatedZones(isolatedZones)
 	}
 }

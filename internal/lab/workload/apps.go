@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
@@ -74,6 +75,8 @@ type readerApps struct {
 	// unpooled creates apps that open a connection for each attempt.
 	unpooled             appFactory
 	pooled, reconnecting clientSet
+	// isolatedUntil is a history.Time. takenPreventedCount is dialer.FileLimitCount at the last takeDialCounts.
+	isolatedUntil, takenPreventedCount atomic.Int64
 }
 
 func newReaderApps(config Config, zone int) *readerApps {
@@ -87,6 +90,16 @@ func newReaderApps(config Config, zone int) *readerApps {
 	}
 	apps.replaceApps(config)
 	return apps
+}
+
+func (a *readerApps) isIsolatedAt(instant history.Time) bool {
+	return int64(instant) < a.isolatedUntil.Load()
+}
+
+// takeDialCounts returns the pool's own dials, and those that lacked a descriptor, since its last call.
+func (a *readerApps) takeDialCounts() (redialCount, preventedCount int64) {
+	preventedCount = a.dialer.FileLimitCount.Load()
+	return a.pool.TakeRedialCount(), preventedCount - a.takenPreventedCount.Swap(preventedCount)
 }
 
 // replaceApps requires that no read is in progress.

@@ -19,6 +19,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
 	"github.com/jorvik-press/shiftkv/internal/lab/loadshare"
+	"github.com/jorvik-press/shiftkv/internal/lab/report"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 	"github.com/jorvik-press/shiftkv/internal/lab/series"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
@@ -136,6 +137,17 @@ func (g *Generator) SetAttackStart(start time.Time) { g.attackStart.Store(&start
 // SetReplyLossShare sets the share of the writes whose replies are lost.
 func (g *Generator) SetReplyLossShare(share float64) { g.replyLossShare.Store(math.Float64bits(share)) }
 
+// SetIsolatedZones leaves the readers of zones out of TakeStep, like the gates do, until report.ReconnectionTime after their return.
+func (g *Generator) SetIsolatedZones(zones []int) {
+	for zone, readers := range g.readers {
+		if slices.Contains(zones, zone) {
+			readers.isolatedUntil.Store(math.MaxInt64)
+		} else {
+			readers.isolatedUntil.CompareAndSwap(math.MaxInt64, int64(timing.GetHistoryTime().Add(report.ReconnectionTime)))
+		}
+	}
+}
+
 // GetCounts returns figures of the legitimate clients, by name.
 func (g *Generator) GetCounts() map[string]int {
 	madeCount, preventedCount := g.GetReadAttemptCounts()
@@ -169,10 +181,12 @@ func (g *Generator) GetReadAttemptCounts() (madeCount, preventedCount int64) {
 func (g *Generator) TakeStep() (counts series.Counts, notes []string) {
 	counts, notes = g.readLog.counter.TakeCounts(), g.readLog.takeNotes()
 	for _, readers := range g.readers {
-		counts["dial.shared_pool"] += float64(readers.pool.TakeRedialCount())
+		redialCount, preventedCount := readers.takeDialCounts()
+		if !readers.isIsolatedAt(timing.GetHistoryTime()) {
+			counts["dial.shared_pool"] += float64(redialCount)
+			counts["dial.without_descriptor"] += float64(preventedCount)
+		}
 	}
-	_, preventedCount := g.GetReadAttemptCounts()
-	counts["dial.without_descriptor"] = float64(preventedCount - g.readLog.preventedCount.Swap(preventedCount))
 	return counts, notes
 }
 
@@ -220,7 +234,9 @@ func (g *Generator) readKey(ctx context.Context, reader zonedClient, key history
 		g.failedReadCount.Add(1)
 	}
 	g.readCount.Add(1)
-	g.readLog.recordRead(&operation, &trace)
+	if !g.readers[reader.zone].isIsolatedAt(operation.Scheduled) {
+		g.readLog.recordRead(&operation, &trace)
+	}
 	g.config.Recorder.Record(operation)
 	if err == nil && key <= g.keys.GetHotKey() {
 		g.getKnownVersion(key).Store(item.Version)

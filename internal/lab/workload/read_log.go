@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/calltrace"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
@@ -26,8 +25,6 @@ type readLog struct {
 	counter series.Counter
 	// machines maps the address of a node to its machine index.
 	machines map[string]int
-	// preventedCount is that of GetReadAttemptCounts at the end of the last step.
-	preventedCount atomic.Int64
 
 	mutex sync.Mutex
 	notes []string

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/report"
 )
 
 func TestMissedReadIsCountedWithItsCauseAndItsDial(t *testing.T) {
@@ -34,5 +36,25 @@ func TestMissedReadIsCountedWithItsCauseAndItsDial(t *testing.T) {
 				t.Errorf("the counts are %v and the notes %q, expected the result %s", counts, notes, cause)
 			}
 		})
+	}
+}
+
+func TestReadsOfAnIsolatedZoneAreNotLogged(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	server.Close()
+	generator, _ := createGenerator(t, "{}", server.URL)
+	countLoggedReads := func(scheduled time.Time) float64 {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		_ = generator.readKey(ctx, generator.readers[0].pooled[0], 0, history.PhaseLoad, scheduled)
+		counts, _ := generator.TakeStep()
+		return counts["read.warm"]
+	}
+	generator.SetIsolatedZones([]int{0})
+	during := countLoggedReads(time.Now())
+	generator.SetIsolatedZones(nil)
+	atReturn, later := countLoggedReads(time.Now().Add(-time.Second)), countLoggedReads(time.Now().Add(report.ReconnectionTime+time.Second))
+	if during != 0 || atReturn != 0 || later != 1 {
+		t.Errorf("%v, %v and %v reads were logged during the isolation, at its end and later, expected 0, 0 and 1", during, atReturn, later)
 	}
 }
