@@ -23,8 +23,8 @@ type Dialer struct {
 	RoundTrip time.Duration
 	// TLSConfig is nil if the nodes serve plain HTTP. Only DialNode uses it.
 	TLSConfig *tls.Config
-	// Quota, unless nil, limits the sockets of this and of other dialers.
-	Quota *SocketQuota
+	// Zone is nil in a run without zones.
+	Zone *Zone
 
 	// AttemptCount counts the dials that got a socket, and the reuses of a pooled connection.
 	AttemptCount atomic.Int64
@@ -40,7 +40,7 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 		return nil, ctx.Err()
 	}
 	d.AttemptCount.Add(1)
-	connection, err := d.dialWithinQuota(ctx, network, address)
+	connection, err := d.dialWithinZoneLimit(ctx, network, address)
 	if errors.Is(err, errTooManyConnections) {
 		d.AttemptCount.Add(-1)
 		d.FileLimitCount.Add(1)

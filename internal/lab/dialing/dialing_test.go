@@ -128,36 +128,3 @@ func TestVirtualDialFailsIfTheNodeIsUnreachable(t *testing.T) {
 		t.Error("the dial to a closed listener succeeded")
 	}
 }
-
-func TestZoneAtItsQuotaFailsOnlyItsOwnDials(t *testing.T) {
-	address := newPoolFixture(t, 1).server.Listener.Addr().String()
-	quotas, err := NewSocketQuotas(2)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for quotas[0].TryAcquire(1) {
-	}
-	quotas[0].Release(1)
-	limited, other := &Dialer{Quota: quotas[0]}, &Dialer{Quota: quotas[1]}
-	requireDial := func(dialer *Dialer, address string, expectsSuccess bool) net.Conn {
-		t.Helper()
-		connection, err := dialer.DialContext(t.Context(), "tcp", address)
-		if (err == nil) != expectsSuccess {
-			t.Fatalf("the dial of %s returned %v, expectsSuccess=%t", address, err, expectsSuccess)
-		}
-		if err == nil {
-			t.Cleanup(func() { _ = connection.Close() })
-		}
-		return connection
-	}
-	requireDial(limited, "no port", false)
-	connection := requireDial(limited, address, true)
-	requireDial(limited, address, false)
-	requireDial(other, address, true)
-	_, _ = connection.Close(), connection.Close()
-	requireDial(limited, address, true)
-	requireDial(limited, address, false)
-	if count := limited.FileLimitCount.Load(); count != 2 {
-		t.Errorf("FileLimitCount is %d, expected 2", count)
-	}
-}

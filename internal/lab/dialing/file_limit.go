@@ -14,8 +14,8 @@ import (
 // maxTableSize descriptors take 8 MiB of kernel memory. A container's limit may be a thousand times greater.
 const maxTableSize = 1 << 20
 
-// getReservedFileCount returns the number of file descriptors that the clients leave to the rest of the harness.
-func getReservedFileCount(limit syscall.Rlimit) uint64 { return min(1024, limit.Cur/4) }
+// reservedFileCount is the number of file descriptors that the clients leave to the rest of the harness.
+const reservedFileCount = 1024
 
 // fileLimitProbeInterval keeps the dials at the limit from queueing on the descriptor table.
 const fileLimitProbeInterval = 2 * time.Millisecond
@@ -47,7 +47,7 @@ func (d *Dialer) dialWithinFileLimit(ctx context.Context, network, address strin
 		var limit syscall.Rlimit
 		err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
 		controlError := socket.Control(func(descriptor uintptr) {
-			if err == nil && uint64(descriptor)+getReservedFileCount(limit) > limit.Cur {
+			if err == nil && uint64(descriptor)+min(reservedFileCount, limit.Cur/4) > limit.Cur {
 				err = errTooManyConnections
 				d.fileLimitReachedAt.Store(new(time.Now()))
 			}

@@ -70,6 +70,11 @@ type nodePool struct {
 }
 
 func (n *nodePool) dialConnection(ctx context.Context, deadline time.Time) (net.Conn, error) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if err := n.pool.dialer.Zone.waitUntilReachable(ctx, n.address); err != nil {
+		return nil, err
+	}
 	// A dial in progress has a descriptor too.
 	n.pool.openCount.Add(1)
 	connection, err := n.pool.dialer.DialNode(ctx, n.address, deadline)

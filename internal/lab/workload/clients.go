@@ -55,8 +55,8 @@ func (c Config) newZoneDialer(zone int) *dialing.Dialer {
 		return c.newDialer(nil)
 	}
 	dialer := c.newDialer(c.ClientAddresses[zone])
-	if len(c.socketQuotas) > 1 {
-		dialer.Quota = c.socketQuotas[zone]
+	if len(c.zones) > 1 {
+		dialer.Zone = &c.zones[zone]
 	}
 	return dialer
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 	"github.com/jorvik-press/shiftkv/internal/lab/series"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
+	"github.com/jorvik-press/shiftkv/internal/lab/topology"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -55,8 +56,8 @@ type Config struct {
 	// WrittenKeys were written by the earlier processes.
 	WrittenKeys []history.KeyIndex
 
-	// socketQuotas is indexed by zone. NewGenerator sets it.
-	socketQuotas []*dialing.SocketQuota
+	// NewGenerator sets zones.
+	zones []dialing.Zone
 }
 
 // Generator is safe for concurrent use.
@@ -96,10 +97,8 @@ type unknownWrite struct {
 }
 
 // NewGenerator returns an idle generator.
-func NewGenerator(config Config) (_ *Generator, err error) {
-	if config.socketQuotas, err = dialing.NewSocketQuotas(config.getZoneCount()); err != nil {
-		return nil, err
-	}
+func NewGenerator(config Config) (*Generator, error) {
+	config.zones = make([]dialing.Zone, config.getZoneCount())
 	writers, err := newWriterClients(config)
 	if err != nil {
 		return nil, err
@@ -137,14 +136,24 @@ func (g *Generator) SetAttackStart(start time.Time) { g.attackStart.Store(&start
 // SetReplyLossShare sets the share of the writes whose replies are lost.
 func (g *Generator) SetReplyLossShare(share float64) { g.replyLossShare.Store(math.Float64bits(share)) }
 
-// SetIsolatedZones leaves the readers of zones out of TakeStep, like the gates do, until report.ReconnectionTime after their return.
-func (g *Generator) SetIsolatedZones(zones []int) {
+// SetIsolatedZones must follow the firewall. It also leaves the readers of isolatedZones out of TakeStep, as the gates do,
+// until report.ReconnectionTime after their return.
+func (g *Generator) SetIsolatedZones(isolatedZones []int) {
 	for zone, readers := range g.readers {
-		if slices.Contains(zones, zone) {
+		var isolation dialing.Isolation
+		isIsolated := slices.Contains(isolatedZones, zone)
+		for other := range g.readers {
+			if other != zone && (isIsolated || slices.Contains(isolatedZones, other)) {
+				isolation.UnreachablePrefixes = append(isolation.UnreachablePrefixes, topology.GetZonePrefix(other))
+			}
+		}
+		if isIsolated {
+			isolation.MaxSocketCount = dialing.GetIsolatedSocketLimit(len(g.readers))
 			readers.isolatedUntil.Store(math.MaxInt64)
 		} else {
 			readers.isolatedUntil.CompareAndSwap(math.MaxInt64, int64(timing.GetHistoryTime().Add(report.ReconnectionTime)))
 		}
+		g.config.zones[zone].SetIsolation(isolation)
 	}
 }
 
