@@ -220,7 +220,8 @@ func (r *recovery) runRound(request *wire.RecoveryRequest, done func(*recoveryTa
 	tally, stragglerDeadline := newRecoveryTally(r.membership), r.endpoint.Clock.Now()+r.config.StragglerTimeout+r.endpoint.RoundTrip.GetMaxDistance(r.nodes)
 	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: roundInterval, Deadline: r.endpoint.Clock.Now() + roundTimeout}
 	finishIfQuorum := func(waivedNodes []wire.NodeID) {
-		if tally.hasQuorum(waivedNodes) && (len(tally.missingNodes) == 0 || r.endpoint.Clock.Now() >= stragglerDeadline) {
+		awaitsStragglers := !tally.isVerified() && len(tally.missingNodes) > 0 && r.endpoint.Clock.Now() < stragglerDeadline
+		if tally.hasQuorum(waivedNodes) && !awaitsStragglers {
 			race.Finish()
 			done(tally)
 		}
