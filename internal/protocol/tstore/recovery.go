@@ -220,8 +220,7 @@ func (r *recovery) runRound(request *wire.RecoveryRequest, done func(*recoveryTa
 	tally, stragglerDeadline := newRecoveryTally(r.membership), r.endpoint.Clock.Now()+r.config.StragglerTimeout+r.endpoint.RoundTrip.GetMaxDistance(r.nodes)
 	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: roundInterval, Deadline: r.endpoint.Clock.Now() + roundTimeout}
 	finishIfQuorum := func(waivedNodes []wire.NodeID) {
-		awaitsStragglers := !tally.isVerified() && len(tally.missingNodes) > 0 && r.endpoint.Clock.Now() < stragglerDeadline
-		if tally.hasQuorum(waivedNodes) && !awaitsStragglers {
+		if tally.hasQuorum(waivedNodes) && (len(tally.missingNodes) == 0 || r.endpoint.Clock.Now() >= stragglerDeadline) {
 			race.Finish()
 			done(tally)
 		}

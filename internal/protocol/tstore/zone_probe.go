@@ -81,18 +81,6 @@ func (p *zoneProber) probeUnfilledZones() {
 		return slices.Contains(p.nodes, node) || !slices.Contains(zones, roster.GetZone(node))
 	})
 	p.probe = p.startZoneProbe(nodes, false, p.recordProbeReply)
-	p.repeatProbe(nodes)
-}
-
-// repeatProbe asks one of nodes again every tenth of the running probe, so that a zone's return is noticed sooner.
-func (p *zoneProber) repeatProbe(nodes []wire.NodeID) {
-	race := p.probe
-	for step := 0; step < 9 && len(nodes) > 0; step++ {
-		node := nodes[step%len(nodes)]
-		p.endpoint.Clock.RunAfter(time.Duration(step+1)*idleHeartbeatInterval/10, func() {
-			race.Call(node, &wire.ProbeRequest{IsForJob: true}, func(body wire.Value) { p.recordProbeReply(node, body) })
-		})
-	}
 }
 
 func (p *zoneProber) recordProbeReply(_ wire.NodeID, body wire.Value) {
