@@ -20,7 +20,18 @@ The group now rotates at any age, but only to a [more even](zone-shares.md) succ
 | Keep c of the silent zone's members, which vote without the state | With c = 6 of 37, the second loss leaves 21 or 22 members, and 2% crashed stall some of 128 shards more often than not. c = 12 is the group that did not rotate: it tolerates 6 faults instead of 17 for the whole outage. Neither helps if the zone lost power, because its members must then recover. |
 | A majority of zones, each with a majority of its members | An attacker needs 14 members instead of 19, and Raft's commit rule would have to be replaced. |
 
-These are calculations. None was built.
+These are calculations. None was built. The returned zone has no state and no vote, so it cannot decide whether the silent zone is lost or only serves its own readers.
+
+**An attempt to shorten it.** The leader notices the return up to 1 s late. The commit "Probe a lost zone ten times a second, and end a verified round at once" removes that delay.
+Each cell has 96 shards of 48 idle simulated nodes, with zones 30 to 150 ms apart.
+
+| Shards that stop if the second zone fails after | 1 s | 1.5 s | 2 s | 3 s |
+|---|---|---|---|---|
+| **One round of probes a second** | 64 | 26 | 0 | 0 |
+| Ten | 44 | 0 | 0 | 0 |
+
+Under the design load, the first row's successors were known after a median of 1.7 s, and at most 3 s. The faster probes were not kept: they save half a second of a rare double fault,
+but start the state transfers of every return in the second in which [the zone's clients send their backlog](zone-loss.md#the-work-of-a-return).
 
 **Tests.** `TestYoungGroupRotatesWithinSecondsOfTheLossAndOfTheReturnOfAZone`, `TestGroupOfTwoZonesRotatesWhenTheThirdReturns` and `TestHalfOfAGroupInOneZoneAcknowledgesNoWrite` in `internal/sim`.
 `TestShardSurvivesTheLossOfAZoneAsAnotherReturns` is the expected failure.

@@ -99,7 +99,7 @@ Each row is one run on one 32-core machine, and none had a safety violation. The
 
 The last three ran in turn on a machine without other jobs, whose host became busy after the first. The others shared their machine. An earlier run of `zone-loss` on 48 nodes was stopped, because the load average was 185.
 
-- In `zone-loss` on 256 nodes, the slow attempts peaked 3 to 8 s after the first zone's return, when all groups rotate back into it. That may be a real burst of work, and was not traced.
+- In `zone-loss` on 256 nodes, the slow attempts peaked 3 to 8 s after the first zone's return, when all groups rotate back into it. [Later runs](zone-loss.md#the-work-of-a-return) traced that peak, and found that their misses came from the harness's descriptors.
 - In `insider-15-percent`, reads missed from the third second on, before any attack. The harness's delays were late by 119 ms on average, and dropped 74,040 packets.
 - The medians got no further margin. An interval of 7 ms instead of 8 would gain about 0.6 ms, and add 14% to the barriers' distant requests, which set A3 (calculated).
 

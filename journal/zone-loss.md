@@ -18,4 +18,37 @@ A wrong guess was that the missed reads waited for elections. The log showed new
 | 64 nodes | 0 of 399,467 | 2.7 s |
 | 48 nodes, an epoch of 20 s, outages of 15 s | 0 of 143,258 | 2.1 s |
 
-256 real nodes were not measured. In the simulator their slowest write took 4.9 s, which leaves little margin: with a majority 150 ms away, candidates start new terms before an election can finish.
+## The work of a return
+
+The nodes' slow reads peak in the 3 s after a return. These are the sums of all 256 nodes in one run, for the return of the western zone:
+
+| Each second | During the loss | Peak | Its time after the return | Afterwards | Source |
+|---|---|---|---|---|---|
+| Client requests | 11,600 | 26,500 | 1 s | 11,000 | The returning clients' reads of the last 2 s, and hedges |
+| Datagrams of Raft's entries | 4,700 | 24,700 | 0 to 4 s | 7,800 | Their writes of the last 5 to 10 s |
+| Handshakes between nodes | 80 | 1,800 | 1 s | 60 | Mostly with the nodes that restarted meanwhile |
+| Datagrams of states | 0 | 47,000 | 3 s | 0 | Every group rotates once, to include the zone. |
+| CPU, in cores | 8.0 | 16.9 | 1 to 3 s | 9.7 | |
+
+Copies need no catch-up, because writes had used spare holders, and no relocation or repair starts. A profile of 128 nodes showed no single cost: the largest new one, the encoding of states, was 3% of the samples.
+Each source is bounded, by the clients' timeouts or by one rotation, and the peak is 7% of a core for each node.
+
+It matters only because 256 nodes share 32 cores with their clients. With spare processors, the return of the farthest zone raised the median of the two others from 37 to 56 ms, for about a second (128 nodes).
+On a machine that was 90% busy, it rose to 345 ms for 1.5 s, and the slowest read took 1.2 s. The nodes then decline hedges, share more barriers and slow the state transfers, and no read missed.
+
+So nothing was changed. Rotating the groups one after another would lower the peak, but prolong the time in which [a second loss stops them](bug-half-of-group-in-one-zone.md).
+
+## 256 real nodes
+
+Every run shared its 32-core machine with other jobs, at a higher priority, and none had a safety violation. Only the reads outside the lost zone count.
+
+| Scenario, nodes | Code | Generator lag; steal; busy | Missed reads in the attack phase | Slowest write | Verdict |
+|---|---|---|---|---|---|
+| `zone-loss`, 256 | Before the changes to [the descriptors](zones-in-the-harness.md#the-descriptors-of-an-isolated-zone) | 27 ms; 2.5%; 73% | 5,206 of 844,105 | 4.1 s | Failed |
+| `insider-15-percent`, 256 | The same | 7 ms; 0.2%; 84% | 0 of 1,228,527 | None missed | Passed |
+| `zone-loss`, 128 on 9 cores | A third of the descriptors for each zone | 6 ms; 3.4%; 70% | 0 of 429,734 | 3.1 s | Passed |
+| `zone-loss`, 256 | The same | 52 ms; 1.6%; 85% | 190 of 843,944 | 3.5 s | Invalid |
+| `zone-loss`, 128 on 9 cores | Dials without a socket | 132 ms; 0.5%; 90% | 0 of 429,702 | 2.5 s | Invalid |
+
+`insider-15-percent` needed no change. Its groups of 41 cost 12.6 datagrams a read before the attack, against 9.8 with 27 members: 1.8 more for barriers, and 0.5 for Raft.
+[Its earlier 13.5% of misses](distance.md#256-real-nodes) came with 15% of steal and began before the attack, so that machine was saturated.

@@ -94,7 +94,7 @@ func TestShardSurvivesRestartsInTurnWhileAZoneIsLost(t *testing.T) {
 	})
 }
 
-// Only one node outside the lost zone is down at the end, but the two restarted members cannot recover.
+// Only one node outside the lost zone is down at the end, but the 7 current members are too few to recover the two restarted ones.
 func TestShardSurvivesRestartsJustAfterTheLossOfAZone(t *testing.T) {
 	config := newConfig()
 	config.NodeCount, config.ZoneCount, config.Tuning.GroupSize, config.Settings.EpochDuration = 48, 3, 15, time.Hour
