@@ -24,8 +24,11 @@ const (
 	saturatedQueueDelay = 100 * time.Millisecond
 	// The cluster is overloaded if minOverloadedShare of a survey is. A flood of 45% of the nodes passes 1 survey in 350.
 	minOverloadedShare = 0.75
+	// A peer replies only if it is overloaded within maxReplyDelay of the request. Nodes notice an overload at different
+	// times, and an immediate reply would fail the first surveys while the clients' retries are at their peak.
+	maxReplyDelay = time.Second
 	// The interval between surveys doubles while a node stays overloaded.
-	minOverloadSurveyInterval, maxOverloadSurveyInterval = 250 * time.Millisecond, 4 * time.Second
+	minOverloadSurveyInterval, maxOverloadSurveyInterval = maxReplyDelay, 4 * time.Second
 	// In the worst overload a reply takes seconds, so a confirmation lasts until that of the next survey can have arrived.
 	overloadSurveyTimeout  = 3 * time.Second
 	overloadSurveyLifetime = maxOverloadSurveyInterval + overloadSurveyTimeout
@@ -43,15 +46,36 @@ type overloadDetector struct {
 	nextSurveyAt, surveyInterval time.Duration
 	// answerSeconds sums the latencies of answers. By Little's law, its rate is the mean number of those reads in progress.
 	answerSeconds hedging.Rate
+	// waitingSurveys holds the peers' requests since this node was last overloaded, oldest first.
+	waitingSurveys []waitingSurvey
+}
+
+type waitingSurvey struct {
+	caller    rpc.Caller
+	expiresAt time.Duration
 }
 
 func newOverloadDetector(endpoint *rpc.Endpoint) *overloadDetector {
 	emptyRate := hedging.Rate{Window: refusalRateWindow}
 	d := &overloadDetector{endpoint: endpoint, refusals: emptyRate, answers: emptyRate, answerSeconds: emptyRate}
 	rpc.Handle(endpoint, func(caller rpc.Caller, _ *wire.OverloadRequest) {
-		caller.Reply(&wire.OverloadReply{IsOverloaded: endpoint.Clock.Now() < d.localUntil})
+		d.waitingSurveys = append(d.waitingSurveys, waitingSurvey{caller, endpoint.Clock.Now() + maxReplyDelay})
+		d.answerSurveys()
 	})
 	return d
+}
+
+// answerSurveys drops the expired requests, and answers the others if this node is overloaded.
+func (d *overloadDetector) answerSurveys() {
+	for now := d.endpoint.Clock.Now(); len(d.waitingSurveys) > 0; d.waitingSurveys = d.waitingSurveys[1:] {
+		switch oldest := d.waitingSurveys[0]; {
+		case now >= oldest.expiresAt:
+		case now < d.localUntil:
+			oldest.caller.Reply(&wire.OverloadReply{IsOverloaded: true})
+		default:
+			return
+		}
+	}
 }
 
 func (d *overloadDetector) recordAnswer(latency time.Duration) {
@@ -99,7 +123,8 @@ func (d *overloadDetector) checkCluster() bool {
 	if now >= d.localUntil+maxOverloadSurveyInterval {
 		d.surveyInterval = 0
 	}
-	if d.localUntil = now + localOverloadDuration; now >= d.nextSurveyAt {
+	d.localUntil = now + localOverloadDuration
+	if d.answerSurveys(); now >= d.nextSurveyAt {
 		d.surveyInterval = min(max(2*d.surveyInterval, minOverloadSurveyInterval), maxOverloadSurveyInterval)
 		d.nextSurveyAt = now + d.surveyInterval
 		d.startSurvey()

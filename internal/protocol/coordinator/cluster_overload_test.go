@@ -72,3 +72,29 @@ func TestOverloadIsReportedWithoutAnyAnswerAndWithSlowReplies(t *testing.T) {
 		c.RunFor(interval)
 	}
 }
+
+func TestSurveyCountsThePeersThatBecomeOverloadedAfterItsStart(t *testing.T) {
+	const nodeCount, interval = 40, 20 * time.Millisecond
+	for peerDelay, isExpected := range map[time.Duration]bool{maxReplyDelay * 8 / 10: true, maxReplyDelay * 3 / 2: false} {
+		c := newTestCluster(t, nodeCount)
+		var detectors []*overloadDetector
+		for _, endpoint := range c.endpoints {
+			detectors = append(detectors, newOverloadDetector(endpoint))
+		}
+		reportOverload := func(node int) {
+			c.GetMachine(wire.NodeID(node)).Submit(func() {
+				detectors[node].recordAnswer(time.Second)
+				detectors[node].recordRefusals(100)
+				detectors[node].checkCluster()
+			})
+		}
+		reportOverload(0)
+		c.RunFor(peerDelay)
+		for node := 1; node < nodeCount; node++ {
+			reportOverload(node)
+		}
+		if c.RunFor(interval); (detectors[0].confirmedUntil > 0) != isExpected {
+			t.Errorf("confirmedUntil is %v with peers that are overloaded after %v, expected a confirmation: %t", detectors[0].confirmedUntil, peerDelay, isExpected)
+		}
+	}
+}
