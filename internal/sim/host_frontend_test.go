@@ -68,6 +68,21 @@ func (h *hostFrontend) sendSegments(node wire.NodeID, packetCount int, timeout t
 	}
 }
 
+// sendSYN repeats a SYN that finds no permit, which the listener's kernel drops.
+func (h *hostFrontend) sendSYN(node wire.NodeID, timeout time.Duration, isFinished *bool, done func()) {
+	h.sendSegments(node, 1, timeout, isFinished, func() {
+		if h.shedders[node].TryTakeConnectionPermit(h.GetWallTime()) {
+			done()
+			return
+		}
+		h.Schedule(timeout, func() {
+			if !*isFinished {
+				h.sendSYN(node, 2*timeout, isFinished, done)
+			}
+		})
+	})
+}
+
 // sendAttempt calls onConnect if it opens a connection. It sends no request after the read has finished.
 func (h *hostFrontend) sendAttempt(app *readerApp, node wire.NodeID, kind hedging.AttemptKind, isFinished *bool, onConnect func(), read readFunction, done func(api.ReadResult, error)) {
 	link := appLink{app, node}
@@ -89,7 +104,7 @@ func (h *hostFrontend) sendAttempt(app *readerApp, node wire.NodeID, kind hedgin
 		return
 	}
 	h.counts.connections++
-	h.sendSegments(node, 1, connectTimeout, isFinished, func() {
+	h.sendSYN(node, connectTimeout, isFinished, func() {
 		h.sendSegments(node, connectionPacketCount-1, connectTimeout, isFinished, func() {
 			if onConnect(); *isFinished {
 				releaseConnection()

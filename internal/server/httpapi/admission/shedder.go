@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 )
 
 const (
@@ -11,6 +13,9 @@ const (
 	probeInterval = 250 * time.Millisecond
 	// countLifetime ends a limit that no request updates any more.
 	countLifetime = 2 * time.Second
+	// Under a limit, a new connection costs a permit, and an admitted read earns one. A connection takes several times the
+	// CPU time and the packets of a refusal, so unlimited ones leave nothing for the admitted reads. See journal/overload-onset.md.
+	permitsPerSecond, maxPermitCount = 32, 256
 )
 
 // Shedder holds a count of free slots that the event loop computes, so that a refusal need not wait for the loop.
@@ -28,6 +33,9 @@ type Shedder struct {
 	// refusalCount counts from the last SetFreeCount or probe.
 	refusalCount       int
 	probeAt, expiresAt time.Time
+	// The times of permits are relative to firstPermitAt.
+	permits       hedging.Limiter
+	firstPermitAt time.Time
 }
 
 // SetFreeCount replaces the count, which may be negative.
@@ -60,7 +68,24 @@ func (shedder *Shedder) TryTakeSlot(now time.Time) bool {
 	if shedder.freeCount--; shedder.freeCount < 0 {
 		shedder.resetCounts(0, now)
 	}
+	shedder.permits.RecordCall()
 	return true
+}
+
+// TryTakeConnectionPermit reports whether the listener may accept another connection.
+func (shedder *Shedder) TryTakeConnectionPermit(now time.Time) bool {
+	if !shedder.hasLimit.Load() {
+		return true
+	}
+	shedder.mutex.Lock()
+	defer shedder.mutex.Unlock()
+	if shedder.firstPermitAt.IsZero() {
+		shedder.firstPermitAt = now
+		shedder.permits = hedging.Limiter{PerCall: 1, PerSecond: permitsPerSecond, Capacity: maxPermitCount, Balance: maxPermitCount}
+	}
+	hasPermit := shedder.permits.AllowsRepeat(now.Sub(shedder.firstPermitAt), 0)
+	shedder.permits.RecordRepeat()
+	return hasPermit || !now.Before(shedder.expiresAt)
 }
 
 // IsFull reports whether TryTakeSlot would fail.

@@ -2,8 +2,6 @@ package listener
 
 import (
 	"net"
-	"syscall"
-	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
@@ -26,18 +24,4 @@ func (table *ConnectionTable) refuseHandshake(socket net.Conn) {
 		_, _ = socket.Write(message)
 	}
 	_ = socket.Close()
-}
-
-// refuseQueuedHandshakes empties the accept queue while no read slot is free. The queue is long whenever the cost matters.
-func (listener *Listener) refuseQueuedHandshakes() {
-	socket, err := listener.socket.(syscall.Conn).SyscallConn()
-	table := listener.connections
-	for err == nil && table.shedder.IsFull(time.Now()) {
-		client, wasQueued := refuseQueuedConnection(socket, table.getHandshakeRefusal())
-		if !wasQueued {
-			return
-		}
-		table.shedder.CountRefusal()
-		table.countDrop(&table.refusedHandshakeCount, client)
-	}
 }

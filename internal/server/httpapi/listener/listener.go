@@ -41,6 +41,7 @@ type Listener struct {
 	socket      net.Listener
 	tlsConfig   *tls.Config
 	connections *ConnectionTable
+	acceptLimit *acceptLimit
 	yielder     *pollerYielder
 	netHTTP     *netHTTPAdapter
 	// poller is nil with UseNetHTTP, and on systems other than Linux.
@@ -61,6 +62,10 @@ func Bind(ctx context.Context, config Config) (*Listener, error) {
 	if err != nil {
 		return nil, err
 	}
+	raw, err := socket.(*net.TCPListener).SyscallConn()
+	if err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
 	yielder, err := newPollerYielder()
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
@@ -80,6 +85,7 @@ func Bind(ctx context.Context, config Config) (*Listener, error) {
 		socket:      socket,
 		tlsConfig:   tlsConfig,
 		connections: connections,
+		acceptLimit: newAcceptLimit(raw, connections, tlsConfig != nil),
 		yielder:     yielder,
 		netHTTP:     newNetHTTPAdapter(config.Handler, socket.Addr(), GetRequestMemorySize(config.MemoryLimit)/memoryPerStream, config.Logger),
 	}, nil
@@ -104,6 +110,7 @@ func (listener *Listener) acceptConnections() {
 	refusal := NewProblemResponse(publicapi.ErrOverloaded.WithDetail("the node has too many connections"))
 	isFailing := false
 	for {
+		listener.acceptLimit.waitForPermit()
 		socket, err := listener.socket.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -130,7 +137,7 @@ func (listener *Listener) admitConnection(socket net.Conn, plaintextRefusal *Res
 	// A handshake costs more than a read, so it takes the slot of its first request.
 	case listener.tlsConfig != nil && !table.shedder.TryTakeSlot(time.Now()):
 		table.refuseHandshake(socket)
-		listener.refuseQueuedHandshakes()
+		listener.acceptLimit.refuseQueuedHandshakes()
 		return
 	default:
 		if connection := table.Add(socket, time.Now()); connection != nil {

@@ -161,6 +161,11 @@ func configureListenSocket(_, _ string, raw syscall.RawConn) (optionErr error) {
 	return os.NewSyscallError("setsockopt", optionErr)
 }
 
+// setBacklog changes the length of the accept queue of socket. It fails only if socket is closed.
+func setBacklog(socket syscall.RawConn, length int) {
+	_ = socket.Control(func(descriptor uintptr) { _ = unix.Listen(int(descriptor), length) })
+}
+
 // getInputAge returns the time since the kernel last received data for socket, or zero. It includes the wait in the
 // accept queue, in the poller and in the scheduler.
 func getInputAge(socket net.Conn) time.Duration {

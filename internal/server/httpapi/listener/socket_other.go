@@ -13,6 +13,8 @@ func wrapSocket(socket net.Conn) net.Conn { return socket }
 
 func configureListenSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
+func setBacklog(syscall.RawConn, int) {}
+
 // getInputAge returns zero, because only Linux reports when data arrived.
 func getInputAge(net.Conn) time.Duration { return 0 }
 
