@@ -2,6 +2,7 @@ package integration
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 func (c *testCluster) getClusterID() string { return publicapi.GetTokenClusterID(c.token) }
@@ -219,6 +221,30 @@ func TestTokensOfALostClusterNeedTheLaterRevocations(t *testing.T) {
 	requireContains(t, successor.runCommand("token list --json --holder kept"), provisional)
 	successor.requireWriteStatus(kept, http.StatusOK)
 	for _, token := range []string{manager, child, operator, old.token} {
+		successor.requireWriteStatus(token, http.StatusUnauthorized)
+	}
+}
+
+func TestFinalImportOmitsACreatorThatTheSuccessorHasRevoked(t *testing.T) {
+	t.Parallel()
+	old := startCluster(t, 1)
+	createToken := func(creator, flags string) string {
+		return strings.TrimSpace(old.startCommand(creator, "token create "+flags).requireExit(t, 0, ""))
+	}
+	parent, kept := createToken(old.token, "--role admin,write --holder parent"), createToken(old.token, "--role admin,write --holder kept")
+	child, snapshot := createToken(parent, "--role write --holder child"), old.getPath("tokens.json")
+	old.runDataCommand("token export " + snapshot)
+	laterChild, successor := createToken(parent, "--role write --holder later"), old.startRestoredCluster()
+	list := successor.succeed(old)
+	successor.runCommand("token import --accept-later-revocations " + snapshot)
+	for range 2 {
+		successor.runCommand("token revoke " + wire.GetTokenID(sha256.Sum256([]byte(parent))))
+	}
+	old.runCommand("cluster retire --accept-data-loss " + list)
+	old.runDataCommand("token export " + snapshot)
+	successor.runCommand("token import " + snapshot)
+	successor.requireWriteStatus(kept, http.StatusOK)
+	for _, token := range []string{parent, child, laterChild} {
 		successor.requireWriteStatus(token, http.StatusUnauthorized)
 	}
 }

@@ -48,7 +48,7 @@ func TestTokenCannotExceedItsIssuer(t *testing.T) {
 	}
 	for name, widen := range map[string]func(*adminapi.TokenSpecification){
 		"role":        func(token *adminapi.TokenSpecification) { token.Roles = []string{"write", "backup"} },
-		"prefix":      func(token *adminapi.TokenSpecification) { token.Prefix = "a" },
+		"prefix":      func(token *adminapi.TokenSpecification) { token.Prefix, token.IsPrefixLiteral = "a", true },
 		"late expiry": func(token *adminapi.TokenSpecification) { token.LifetimeMilliseconds = 101 },
 		"no expiry":   func(token *adminapi.TokenSpecification) { token.LifetimeMilliseconds = 0 },
 		"higher rate": func(token *adminapi.TokenSpecification) { token.RateLimit = 6 },
@@ -59,6 +59,14 @@ func TestTokenCannotExceedItsIssuer(t *testing.T) {
 		if _, err := buildToken(specification, issuer, testTime); !errors.Is(err, publicapi.ErrForbidden) {
 			t.Errorf("%s: got %v, expected a refusal", name, err)
 		}
+	}
+}
+
+func TestIssuerCanRepeatItsOwnPrefixWithoutTheSeparator(t *testing.T) {
+	issuer := wire.Token{Roles: wire.RoleAdmin | wire.RoleWrite, Prefix: "a/"}
+	token, err := buildToken(adminapi.TokenSpecification{SHA256: formatHash("x"), Roles: []string{"write"}, Prefix: "a"}, issuer, testTime)
+	if err != nil || token.Prefix != issuer.Prefix {
+		t.Errorf("got the prefix %q and the error %v, expected %q", token.Prefix, err, issuer.Prefix)
 	}
 }
 

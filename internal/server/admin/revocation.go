@@ -171,6 +171,7 @@ func planRevocation(
 	for _, token := range revoked {
 		update.DeleteTokens, isRevoked[token.Hash] = append(update.DeleteTokens, token.Hash), true
 	}
+	addMissingTombstones(&update, catalog, revoked, request.IDs)
 	update.RequiredTokens = []wire.Digest{actor.Hash}
 	update.RevokedLineages, update.SparedLineages = selection.revokedLineages, selection.sparedLineages
 	remaining := slices.DeleteFunc(append([]wire.Token{actor}, stored...), func(token wire.Token) bool { return isRevoked[token.Hash] })

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"encoding/hex"
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
@@ -40,6 +41,38 @@ func getTombstoneLineages(revoked []wire.Token, actor wire.Token, request admina
 		}
 	}
 	return lineages
+}
+
+// addMissingTombstones records each of ids that only the revoked tokens name, as a creator or a predecessor. A successor
+// cluster may lack that token, and a later import must not store it. Its hash is unknown, so the tombstone pads the ID with zeros.
+func addMissingTombstones(update *api.CatalogUpdate, catalog api.Catalog, revoked []wire.Token, ids []string) {
+	isMissing := newIDSet(ids)
+	for id := range selectRevokedIDs(catalog, ids) {
+		isMissing[id] = false
+	}
+	for token := range catalog.Tokens {
+		delete(isMissing, GetTokenID(token.Hash))
+	}
+	addTombstone := func(id, lineageID string) {
+		var hash wire.Digest
+		if idBytes, err := hex.DecodeString(id); isMissing[id] && err == nil {
+			copy(hash[:], idBytes)
+			update.DeleteTokens, update.TombstoneLineages[hash], isMissing[id] = append(update.DeleteTokens, hash), lineageID, false
+		}
+	}
+	for _, token := range revoked {
+		for _, id := range token.EarlierIDs.GetIDs() {
+			addTombstone(id, token.GetLineageID())
+		}
+		lineageIDs := token.AncestorLineages.GetIDs()
+		for index, id := range token.Ancestors.GetIDs() {
+			if index > 0 || token.IsFromFirstToken {
+				addTombstone(id, lineageIDs[index])
+			} else {
+				addTombstone(id, "")
+			}
+		}
+	}
 }
 
 // findRevokedLineages returns the lineages of those ids that are revoked and have no replacement in stored.

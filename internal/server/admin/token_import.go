@@ -87,15 +87,15 @@ func planTokenImport(catalog api.Catalog, tokens []wire.Token) (update api.Catal
 	for token := range catalog.Tokens {
 		isStored[token.Hash] = true
 	}
-	for hash := range catalog.History.VisitRevokedTokens {
-		isRevoked[GetTokenID(hash)] = true
+	for hash, lineageID := range catalog.History.VisitRevokedTokens {
+		isRevoked[GetTokenID(hash)], isRevoked[lineageID] = true, true
 	}
 	isHolderRevoked := func(name string) bool { return catalog.History.GetSubjectVersion(getHolderSubject(name)) != 0 }
 	for _, token := range tokens {
 		switch {
 		case isStored[token.Hash]:
 			result.StoredCount++
-		case isRevoked.containsAny(getRelatedIDs(token)) || slices.ContainsFunc(append(getIssuers(token), token.Holder), isHolderRevoked):
+		case isRevoked.containsAny(append(getRelatedIDs(token), token.AncestorLineages.GetIDs()...)), slices.ContainsFunc(append(getIssuers(token), token.Holder), isHolderRevoked):
 			result.RevokedCount++
 		default:
 			result.StoredCount++

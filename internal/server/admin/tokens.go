@@ -217,13 +217,13 @@ func buildToken(specification adminapi.TokenSpecification, actor wire.Token, now
 	token.Ancestors = actor.Ancestors.AppendID(GetTokenID(actor.Hash))
 	token.AncestorLineages = actor.AncestorLineages.AppendID(actor.GetLineageID())
 	token.IsFromFirstToken = actor.IsFromFirstToken || isFirstToken(actor)
+	token.SetPrefixes(GetEffectivePrefixes(specification))
 	if err := checkRights(token, actor); err != nil {
 		return token, publicapi.ErrForbidden.WithDetail("cannot create the token of %q: %v", token.Holder, err)
 	}
 	if len(token.Ancestors.GetIDs()) > maxChainLength {
 		return token, publicapi.ErrForbidden.WithDetail("your token descends from %d others, which is the limit: create the token with one of those", maxChainLength)
 	}
-	token.SetPrefixes(GetEffectivePrefixes(specification))
 	return token, nil
 }
 
