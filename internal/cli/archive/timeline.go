@@ -91,7 +91,7 @@ type timeline struct {
 	isLastUndone, isGapAfterLast bool
 
 	target *keyState
-	// bridges are the bases which show that the key did not change in a gap within the sequence.
+	// bridges are the bases which show that the key had the same state after a gap within the sequence.
 	bridges []*keyState
 	// undoneHashes has the last values of the undone tokens.
 	undoneHashes [][sha256.Size]byte
@@ -111,7 +111,7 @@ func (t *timeline) addChange(change Change, state *keyState, isUndone bool) {
 	case !t.isGapAfterLast && t.isLastUndone:
 	case !t.isGapAfterLast:
 		t.target, t.bridges = t.last, nil
-	case t.isLastUndone && !t.last.isAbsent && t.last.isEqual(t.base):
+	case t.isLastUndone && t.last.isEqual(t.base):
 		t.bridges = append(t.bridges, t.base)
 	default:
 		t.target, t.bridges = t.base, nil
@@ -136,11 +136,11 @@ func (t *timeline) selectOutcome() UndoOutcome {
 		return OutcomeUnknownValue
 	case t.target.isAbsent:
 		return OutcomeDeleted
-	case !t.last.isAbsent:
-		return OutcomeRestored
-	case t.isGapAfterLast:
+	case t.last.isAbsent && t.isGapAfterLast, slices.ContainsFunc(t.bridges, func(bridge *keyState) bool { return bridge.isAbsent }):
 		// Absence has no version that would show a deletion in the gap.
 		return OutcomeGap
+	case !t.last.isAbsent:
+		return OutcomeRestored
 	default:
 		return OutcomeRecreated
 	}

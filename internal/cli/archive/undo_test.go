@@ -140,7 +140,7 @@ func TestUndoDoesNotTakeThiefsValueFromBase(t *testing.T) {
 func TestUndoAcrossGapKeepsUnseenChanges(t *testing.T) {
 	for _, hasFollowerResumed := range []bool{false, true} {
 		runArchiveTest(t, func(t *testing.T, a *testArchive) {
-			keys := []string{"untouched", "corrected", "forged twice", "corrected and forged", "deleted"}
+			keys := []string{"untouched", "corrected", "forged twice", "corrected and forged", "deleted", "deleted and forged"}
 			for _, key := range keys {
 				a.write(newsroom, key, "original")
 			}
@@ -150,6 +150,7 @@ func TestUndoAcrossGapKeepsUnseenChanges(t *testing.T) {
 				a.write(thief, key, "forged")
 			}
 			a.write(thief, "deleted", absent)
+			a.write(thief, "deleted and forged", absent)
 			a.causeGap(func() {
 				a.write(newsroom, "corrected", "correction")
 				a.write(newsroom, "corrected and forged", "correction")
@@ -157,17 +158,20 @@ func TestUndoAcrossGapKeepsUnseenChanges(t *testing.T) {
 			})
 			outcomes := map[string]UndoOutcome{
 				"untouched": OutcomeRestored, "corrected": OutcomeConflict, "forged twice": OutcomeRestored, "corrected and forged": OutcomeConflict, "deleted": OutcomeGap,
+				"deleted and forged": OutcomeGap,
 			}
+			values := valueMap{"untouched": "original", "corrected": "correction", "forged twice": "original", "corrected and forged": "correction"}
 			if hasFollowerResumed {
 				a.startFollowing()
 				a.write(thief, "forged twice", "forged again")
 				a.write(thief, "corrected and forged", "forged again")
-				outcomes["corrected and forged"] = OutcomeRestored
+				a.write(thief, "deleted and forged", "forged again")
+				outcomes["corrected and forged"], values["deleted and forged"] = OutcomeRestored, "forged again"
 			}
 			if result := a.requireUndo(UndoOptions{Since: since}, false, outcomes); len(result.Gaps) != 1 {
 				t.Errorf("expected one gap, got %v", result.Gaps)
 			}
-			a.requireValues(valueMap{"untouched": "original", "corrected": "correction", "forged twice": "original", "corrected and forged": "correction"})
+			a.requireValues(values)
 			if result, _, err := a.runUndo(UndoOptions{Since: since.Add(-time.Hour)}, true); err != nil || len(result.Gaps) != 2 {
 				t.Errorf("expected the initial gap too, got %v and error %v", result.Gaps, err)
 			}
