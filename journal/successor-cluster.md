@@ -43,3 +43,8 @@ Three nodes with the 128 shards of a planned 4,096 were ready after 1 s, and use
 ## Found on the way
 
 `fetch` repeats a request that gets 421. With `redirect: "error"`, Node.js has not kept the body, and reports a network error. So the JavaScript client never saw the 421 of a write.
+
+`retire` compares the sum of the shards' version counters with that of the restored backup. An archive first took each counter from its newest change, but an import raises the counter beyond the version of its keys, so
+`retire` refused a complete archive. A cursor now records the counter whenever it has caught up (`TestRetirementNeedsAnArchiveThatHasCaughtUp`).
+
+A revocation by ID of a creator that the successor had not imported deleted its children, but left no tombstone, so the final import stored it. It now leaves one for the ID (`TestFinalImportOmitsACreatorThatTheSuccessorHasRevoked`).

@@ -82,6 +82,14 @@ func TestRetirementNeedsAnArchiveThatHasCaughtUp(t *testing.T) {
 	requirePut(t, old.getURL(0), old.token, "key", "first")
 	archiveValue("first")
 	requirePut(t, old.getURL(0), old.token, "key", "second")
+	// The second import swaps several pages from one view, which raises the version counter beyond the version of any key.
+	values := map[string]string{}
+	for index := range 600 {
+		values[fmt.Sprint("imported/", index)] = strings.Repeat("v", 100)
+	}
+	for range 2 {
+		old.runDataCommand("import " + old.writeFile("input.jsonl", formatLines(t, values)))
+	}
 	old.runCommand("cluster freeze")
 	successor.runDataCommand("backup restore " + archive)
 	old.startCommand(old.token, "cluster retire "+successor.succeed(old)).requireExit(t, 1, staleSuccessorMessage)

@@ -17,6 +17,7 @@ import (
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/tokenfile"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -167,21 +168,32 @@ func (a *Archive) ReadState(ctx context.Context, instant time.Time, prefix strin
 			return a.applyChange(change, &summary, receiver)
 		})
 	}
-	if !isNewest {
-		summary.StartVersions = nil // A skipped change may precede an applied one.
+	summary.StartVersions = nil
+	if isNewest && periodIndex == len(a.manifest.Periods)-1 {
+		summary.StartVersions = listCompleteVersions(a.manifest.Cursor)
 	}
 	summary.StartedAt, summary.FinishedAt, summary.KeyCount, summary.ByteCount = instant, instant, 0, 0
 	summary.NewestWriteAt = getLaterTime(summary.NewestWriteAt, a.manifest.NewestWriteAt)
 	return summary, err
 }
 
+// listCompleteVersions returns the backup.Summary.StartVersions of the changes up to cursor, or nil if the period has ended.
+func listCompleteVersions(cursor string) map[int]uint64 {
+	decoded, problem := publicapi.DecodeCursor(cursor)
+	if problem != nil {
+		return nil
+	}
+	versions := map[int]uint64{}
+	for _, shard := range decoded.Shards {
+		versions[int(shard.Shard)] = uint64(shard.CompleteVersion)
+	}
+	return versions
+}
+
 func (a *Archive) applyChange(change Change, summary *backup.Summary, receiver StateReceiver) error {
 	summary.Generation = max(summary.Generation, uint64(wire.Version(change.Version).GetGeneration()))
-	shard := a.manifest.getSharding().GetShard(change.Key)
-	for _, versions := range []map[int]uint64{summary.ShardVersions, summary.StartVersions} {
-		if versions != nil {
-			versions[shard] = max(versions[shard], change.Version)
-		}
+	if shard := a.manifest.getSharding().GetShard(change.Key); summary.ShardVersions != nil {
+		summary.ShardVersions[shard] = max(summary.ShardVersions[shard], change.Version)
 	}
 	if uncheckedSince := a.manifest.UncheckedSince; !uncheckedSince.IsZero() && !change.Time.Before(uncheckedSince) {
 		summary.NewestWriteAt = getLaterTime(summary.NewestWriteAt, change.Time.Add(wire.MaxWriteIDLead+wire.MaxClockSkew))

@@ -318,5 +318,9 @@ func (r *shardRead) finish() {
 	if result.IsCaughtUp && r.requestedAt != 0 {
 		result.Cursor.CompleteUntil = r.requestedAt
 	}
+	// Two swaps of a restore can leave the same counter.
+	if result.IsCaughtUp && !r.reply.IsRestoring {
+		result.Cursor.CompleteVersion = r.reply.Version
+	}
 	r.done(result)
 }

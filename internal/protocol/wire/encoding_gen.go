@@ -12841,8 +12841,8 @@ func (z *Settings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardCursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -12852,6 +12852,7 @@ func (z *ShardCursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.NextKey)
 	o = msgp.AppendUint64(o, uint64(z.StartVersion))
 	o = msgp.AppendInt64(o, int64(z.CompleteUntil))
+	o = msgp.AppendUint64(o, uint64(z.CompleteVersion))
 	return
 }
 
@@ -12950,6 +12951,18 @@ func (z *ShardCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CompleteVersion")
+				return
+			}
+			z.CompleteVersion = Version(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12964,7 +12977,7 @@ func (z *ShardCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardCursor) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.NextKey) + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + msgp.Uint16Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.NextKey) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 

@@ -23,4 +23,7 @@ type ShardCursor struct {
 	StartVersion Version
 	// Every change that was acknowledged before CompleteUntil has been read. It is zero while IsScanning.
 	CompleteUntil Timestamp
+	// CompleteVersion, unless zero, is a value of the version counter up to which every change has been read. The changes do not
+	// show it, because an import raises the counter beyond its own version.
+	CompleteVersion Version
 }
