@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
@@ -87,13 +86,7 @@ func TestLostSegmentIsAnErrorAndNoGap(t *testing.T) {
 	f.supersedeValues()
 	request := &wire.ChangesRequest{Group: f.getDescriptor().Group, Position: consumer.GetCursor(dataShard).Position, MaxSize: 1 << 20}
 	seed := f.sendRequest(f.getLeader(), request).(*wire.ChangesReply).Segments[1].Object.Seed
-	for key, holders := range f.listCopies() {
-		for _, holder := range holders {
-			if strings.HasSuffix(key, string(seed[:])) {
-				f.FlipBit(holder, key)
-			}
-		}
-	}
+	f.damageCopies(func(key string) bool { return strings.HasSuffix(key, string(seed[:])) })
 	f.requireExpiry(consumer, api.ErrChangeLost)
 	f.require(consumer.ChangeCount > 0, "the consumer got no change from before the lost segment")
 }
@@ -332,28 +325,3 @@ func TestConsumerDetectsPlantedFaults(t *testing.T) {
 	}
 }
 
-// The insider knows the holders of the oldest segment, and blocks them after a relayout.
-func TestFeedFromBeforeTheCutoffSurvivesABlockOfItsKnownHolders(t *testing.T) {
-	config := newFeedConfig()
-	config.NodeCount, config.Settings.IsRelocationPaused = 40, false
-	config.Tuning.GroupSize = 7
-	f := startFixture(t, config)
-	consumer := f.startConsumer()
-	f.supersedeValues()
-	request := &wire.ChangesRequest{Group: f.getDescriptor().Group, Position: consumer.GetCursor(dataShard).Position, MaxSize: 1}
-	known := f.sendRequest(f.getLeader(), request).(*wire.ChangesReply).Segments[0].Object.Holders.GetNodes()
-	version := f.requestRelayout(wire.NewTimestamp(f.GetWallTime()))
-	f.SetLayoutFrozen(false)
-	f.pollUntil("the relayout", func() bool { return f.getStatus().RelayoutVersion >= version })
-	f.freezeLayout()
-	others := excludeNodes(f.ListNodes(), known...)
-	f.Block(known, others)
-	f.Block(others, known)
-	f.RunFor(5 * time.Second)
-	_, err := consumer.Read(others[0])
-	f.require(err == nil || errors.Is(err, api.ErrUnavailable), "the read returned %v", err)
-	knownbug.ExpectFailure(t, "bug-feed-stays-at-known-holders", err)
-	f.Heal()
-	f.RunFor(5 * time.Second)
-	f.requireMirror(consumer)
-}

@@ -91,9 +91,8 @@ func (s *session) pollExposure(ctx context.Context, watch relayoutWatch) (state 
 func newExposureCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "exposure --cutoff TIME",
-		Short: "Certify that no group or current key is where it was at a recorded cutoff",
-		Long: `Certify that no group and no copy of a current key is where it was at the cutoff. It changes nothing.
-It does not cover the change feed's earlier changes, which stay until they expire.
+		Short: "Certify that no group or data is where it was at a recorded cutoff",
+		Long: `Certify that no group, and no copy of a key or of the change feed, is where it was at the cutoff. It changes nothing.
 
 "shiftkv offboard" and "shiftkv relocation start" record a cutoff and print it. The verdict follows from the
 order of events, so no wrong clock can change it. Any other time gets only an advisory age, at once.
@@ -153,7 +152,7 @@ func (s *session) printExposure(state exposure, isJSON bool) (err error) {
 }
 
 func (s *session) printCertifiedCutoff(cutoff time.Time) error {
-	_, err := fmt.Fprintf(s.output, "Nothing is where it was at %s, except the change feed's earlier changes, which stay until they expire.\n", formatCutoff(cutoff))
+	_, err := fmt.Fprintf(s.output, "Nothing is where it was at %s.\n", formatCutoff(cutoff))
 	return err
 }
 

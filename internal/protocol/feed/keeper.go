@@ -115,7 +115,7 @@ func (k *keeper) hasTurn(state *index.State, isLeader bool) bool {
 func (k *keeper) selectRuns(state *index.State, isLeader bool) (runs [][]wire.Change) {
 	log := state.GetChangeLog()
 	segmentSize, remainingSize := k.segmentSize*min(maxSizeFactor, 1+log.GetSegmentCount()/rowsPerSizeStep), log.GetTailSize()
-	if isLeader && log.TailDependsOnLeavingNodes(k.directory.Catalog.Roster.Holders) {
+	if isLeader && log.HasTailValueToMove(k.getMoveGoal(state)) {
 		// The mover replaces only segments, so this one need not be full.
 		return [][]wire.Change{listOldestChanges(log, k.segmentSize*maxSizeFactor)}
 	}

@@ -1,44 +1,72 @@
 package feed
 
 import (
+	"errors"
 	"math"
+	"slices"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
-	// One update counts maxCountedSegments, and copies copyParallelism values at a time.
+	// One update inspects maxCountedSegments, and copies copyParallelism values at a time.
 	maxCountedSegments = 8
 	copyParallelism    = 16
 	// After maxGetFailures in one update, the remaining values keep their references.
 	maxGetFailures = copyParallelism
 )
 
-// mover copies the objects of the feed off the nodes that are being removed. The repair of pages covers neither
-// superseded values, nor the holders that a segment lists for current ones.
+// mover copies the objects of the feed off the nodes that are being removed, and after a relayout off the holders that
+// an insider may know. The repair and the relocation of pages cover neither superseded values, nor the holders that a
+// segment lists for current ones.
 //
-// The feed can be replaced by a new cursor, so an object that is unreachable stays where it is, and holds up no removal.
+// The feed can be replaced by a new cursor, so an object that is unreachable holds up no removal. A relayout certifies that
+// nothing is where it was, so it waits until such an object has moved, has expired or is known to be lost.
 type mover struct {
 	services
 	// nextPlanAt is as in keeper. A move is slow, so it does not hold up the tail.
 	nextPlanAt []time.Duration
+	// lastSequences has the end of the segment that each shard's pass has reached, so that a blocked one delays no other.
+	lastSequences []uint64
+}
+
+// getMoveGoal returns what the catalog asks of the feed of state. The keeper moves the tail, and the mover the segments.
+func (s *services) getMoveGoal(state *index.State) index.MoveGoal {
+	catalog := s.directory.Catalog
+	goal := index.MoveGoal{Holders: catalog.Roster.Holders}
+	// No object precedes the watermark, so a complete relayout costs no pass over the log.
+	if epoch := s.directory.GetDescriptor(state.Shard).Order.RelayoutEpoch; epoch > state.Watermark && !catalog.Settings.IsRelocationPaused {
+		goal.MinEpoch = epoch
+	}
+	return goal
 }
 
 func (m *mover) schedule(state *index.State) {
-	shard, holders, now := state.Shard, m.directory.Catalog.Roster.Holders, m.endpoint.Clock.Now()
+	shard, now := state.Shard, m.endpoint.Clock.Now()
 	if now < m.nextPlanAt[shard] {
 		return
 	}
-	segments := state.GetChangeLog().ListUncountedSegments(holders, maxCountedSegments)
+	goal := m.getMoveGoal(state)
+	segments := state.GetChangeLog().ListSegmentsToMove(goal, m.lastSequences[shard], maxCountedSegments)
 	if m.nextPlanAt[shard] = now + failureBackoff; len(segments) == 0 {
+		m.lastSequences[shard] = 0
 		return
 	}
 	m.nextPlanAt[shard] = math.MaxInt64
-	move := &move{update: m.newUpdate(state)}
-	rpc.RunParallel(len(segments), 1, func(index int, done func(error)) { move.moveSegment(segments[index], done) }, func(err error) {
+	move := &move{update: m.newUpdate(state), goal: goal}
+	rpc.RunParallel(len(segments), 1, func(index int, done func(error)) {
+		// Each copied segment is committed at once, because the leader of the next epoch would copy it again.
+		if move.needsSegment || move.getFailureCount >= maxGetFailures {
+			done(nil)
+			return
+		}
+		m.lastSequences[shard] = segments[index].LastSequence
+		move.moveSegment(segments[index], done)
+	}, func(err error) {
 		move.commit(func(isCommitted bool) {
 			if m.nextPlanAt[shard] = 0; err != nil || !isCommitted {
 				m.nextPlanAt[shard] = m.endpoint.Clock.Now() + failureBackoff
@@ -47,10 +75,13 @@ func (m *mover) schedule(state *index.State) {
 	})
 }
 
-// move is the update that counts some segments, and replaces those that depend on leaving nodes.
+// move is the update that counts some segments, and replaces one that has objects which goal selects.
 type move struct {
 	*update
+	goal            index.MoveGoal
 	getFailureCount int
+	// needsSegment means that a segment is selected or has new references, and so needs a new object.
+	needsSegment bool
 }
 
 // moveSegment fails only if a put fails.
@@ -61,45 +92,60 @@ func (m *move) moveSegment(segment wire.Segment, done func(error)) {
 		done(nil)
 	}
 	m.loadSegment(m.newOperation(m.shard), &segment, func(changes []wire.Change, err error) {
-		if err != nil || !m.dependsOnLeavingNodes(&segment.Object, changes) {
+		if errors.Is(err, api.ErrChangeLost) {
+			segment.OldestEpoch = max(segment.OldestEpoch, m.goal.MinEpoch)
+		}
+		if err != nil {
 			addRow(segment)
 			return
 		}
-		rpc.RunParallel(len(changes), copyParallelism, func(index int, done func(error)) { m.moveValue(&changes[index].Record, done) }, func(err error) {
-			if err != nil {
+		values := slices.DeleteFunc(listValues(changes), func(value *wire.Reference) bool { return !m.goal.Selects(value) })
+		m.needsSegment = m.goal.Selects(&segment.Object)
+		rpc.RunParallel(len(values), copyParallelism, func(index int, done func(error)) { m.moveValue(values[index], done) }, func(err error) {
+			switch {
+			case err != nil:
 				done(err)
-				return
+			case !m.needsSegment:
+				addRow(segment)
+			default:
+				m.putSegment(changes, func(row wire.Segment, err error) {
+					if err != nil {
+						done(err)
+					} else {
+						addRow(row)
+					}
+				})
 			}
-			m.putSegment(changes, func(row wire.Segment, err error) {
-				if err != nil {
-					done(err)
-				} else {
-					addRow(row)
-				}
-			})
 		})
 	})
 }
 
-// moveValue makes record refer to new copies, if it needs them. No key refers to those, so they are superseded from the
-// start, and outlast the segment like any other superseded value.
-func (m *move) moveValue(record *wire.Record, done func(error)) {
-	if record.Value == nil || !m.holders.DependsOnLeavingNodes(record.Value.Holders) || m.getFailureCount >= maxGetFailures {
+// moveValue makes value refer to new copies. No key refers to those, so they are superseded from the start, and outlast
+// the segment like any other superseded value.
+func (m *move) moveValue(value *wire.Reference, done func(error)) {
+	if m.getFailureCount >= maxGetFailures {
 		done(nil)
 		return
 	}
-	m.objects.Get(m.newOperation(m.shard), record.Value, func(value []byte, err error) {
-		if err != nil {
+	m.getObject(m.newOperation(m.shard), new(*value), func(data []byte, err error) {
+		switch {
+		case errors.Is(err, api.ErrChangeLost):
+			// No holder has the value, so the relayout need not wait for it.
+			if value.Epoch < m.goal.MinEpoch {
+				value.Epoch, m.needsSegment = m.goal.MinEpoch, true
+			}
+			done(nil)
+		case err != nil:
 			m.getFailureCount++
 			done(nil)
-			return
+		default:
+			m.putObject(data, true, func(reference *wire.Reference, err error) {
+				if err == nil {
+					*value, m.needsSegment = *reference, true
+					m.objects.DeleteSuperseded(m.shard, reference)
+				}
+				done(err)
+			})
 		}
-		m.putObject(value, true, func(reference *wire.Reference, err error) {
-			if err == nil {
-				record.Value = reference
-				m.objects.DeleteSuperseded(m.shard, reference)
-			}
-			done(err)
-		})
 	})
 }

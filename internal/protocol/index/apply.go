@@ -221,7 +221,7 @@ func (s *State) applySeal(proposed *wire.Descriptor) wire.Status {
 	for _, summary := range s.GetRanges() {
 		successor.Watermark = min(successor.Watermark, summary.OldestEpoch)
 	}
-	s.Watermark = max(s.Watermark, min(successor.Watermark, s.changes.getOldestEpoch()))
+	s.Watermark = max(s.Watermark, min(successor.Watermark, s.changes.GetOldestEpoch()))
 	successor.Watermark, successor.Seal = s.Watermark, s.Applied
 	s.Successor = &successor
 	return wire.StatusApplied

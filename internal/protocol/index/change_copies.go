@@ -7,11 +7,25 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// ListUncountedSegments returns up to limit segments, oldest first, that may depend on the nodes that are leaving holders.
-func (l *ChangeLog) ListUncountedSegments(holders *placement.HolderSet, limit int) (segments []wire.Segment) {
-	if holders.HasLeavingNodes() {
-		l.AscendSegments(0, func(segment wire.Segment) bool {
-			if segment.CountedVersion < holders.Version {
+// MoveGoal selects the objects of a ChangeLog that need new copies: those that depend on the nodes that are leaving
+// Holders, and for a relayout those from before MinEpoch.
+type MoveGoal struct {
+	Holders  *placement.HolderSet
+	MinEpoch wire.Epoch
+}
+
+// Selects reports whether object needs new copies.
+func (goal MoveGoal) Selects(object *wire.Reference) bool {
+	return object.Epoch < goal.MinEpoch || goal.Holders.HasLeavingNodes() && goal.Holders.DependsOnLeavingNodes(object.Holders)
+}
+
+func (goal MoveGoal) isEmpty() bool { return goal.MinEpoch == 0 && !goal.Holders.HasLeavingNodes() }
+
+// ListSegmentsToMove returns up to limit segments after sequence, oldest first, that may have an object that goal selects.
+func (l *ChangeLog) ListSegmentsToMove(goal MoveGoal, sequence uint64, limit int) (segments []wire.Segment) {
+	if !goal.isEmpty() {
+		l.AscendSegments(sequence, func(segment wire.Segment) bool {
+			if segment.OldestEpoch < goal.MinEpoch || goal.Holders.HasLeavingNodes() && segment.CountedVersion < goal.Holders.Version {
 				segments = append(segments, segment)
 			}
 			return len(segments) < limit
@@ -20,21 +34,21 @@ func (l *ChangeLog) ListUncountedSegments(holders *placement.HolderSet, limit in
 	return segments
 }
 
-// TailDependsOnLeavingNodes reports whether holders.DependsOnLeavingNodes is true for a value of the tail.
-func (l *ChangeLog) TailDependsOnLeavingNodes(holders *placement.HolderSet) (depends bool) {
-	if holders.HasLeavingNodes() {
+// HasTailValueToMove reports whether goal selects a value of the tail.
+func (l *ChangeLog) HasTailValueToMove(goal MoveGoal) (isSelected bool) {
+	if !goal.isEmpty() {
 		l.AscendTail(0, func(change wire.Change) bool {
-			depends = change.Record.Value != nil && holders.DependsOnLeavingNodes(change.Record.Value.Holders)
-			return !depends
+			isSelected = change.Record.Value != nil && goal.Selects(change.Record.Value)
+			return !isSelected
 		})
 	}
-	return depends
+	return isSelected
 }
 
-// CountPendingMoves returns the number of segments for which a removal of nodes must wait. The tail counts as one.
-func (l *ChangeLog) CountPendingMoves(holders *placement.HolderSet) int {
-	count := len(l.ListUncountedSegments(holders, math.MaxInt))
-	if l.TailDependsOnLeavingNodes(holders) {
+// CountPendingMoves returns the number of segments for which goal must wait. The tail counts as one.
+func (l *ChangeLog) CountPendingMoves(goal MoveGoal) int {
+	count := len(l.ListSegmentsToMove(goal, 0, math.MaxInt))
+	if l.HasTailValueToMove(goal) {
 		count++
 	}
 	return count

@@ -162,8 +162,8 @@ func (l *ChangeLog) getHashSum() uint64 {
 	return l.segments.hashSum + l.tail.hashSum + l.window.hashSum
 }
 
-// getOldestEpoch returns the least epoch of an object that the log refers to.
-func (l *ChangeLog) getOldestEpoch() wire.Epoch {
+// GetOldestEpoch returns the least epoch of an object that the log refers to.
+func (l *ChangeLog) GetOldestEpoch() wire.Epoch {
 	oldest := wire.Epoch(math.MaxUint64)
 	l.AscendSegments(0, func(segment wire.Segment) bool {
 		oldest = min(oldest, segment.OldestEpoch)

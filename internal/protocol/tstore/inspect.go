@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -53,7 +54,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		s.describePlacements(status, g.descriptor, state)
 		status.IsFull, status.HasDrainingPredecessor = state.IsFull(), s.directory.Catalog.Roster.HasDrainingNode(g.descriptor.PredecessorNodes)
 		status.Copies = state.GetCopyShortfall(s.directory.Catalog.Roster.Holders).GetSummary()
-		status.Copies.UncountedPageCount += state.GetChangeLog().CountPendingMoves(s.directory.Catalog.Roster.Holders)
+		status.Copies.UncountedPageCount += state.GetChangeLog().CountPendingMoves(index.MoveGoal{Holders: s.directory.Catalog.Roster.Holders})
 		g.findActiveMembers(func(active []wire.NodeID) {
 			status.ActiveMembers = active
 			caller.Reply(status)
@@ -76,6 +77,8 @@ func (s *Store) describePlacements(status *wire.ShardStatus, descriptor *wire.De
 			status.PendingRelocationCount++
 		}
 	}
+	status.OldestEpoch = min(status.OldestEpoch, state.GetChangeLog().GetOldestEpoch())
+	status.PendingRelocationCount += state.GetChangeLog().CountPendingMoves(index.MoveGoal{Holders: &placement.HolderSet{}, MinEpoch: descriptor.Order.RelayoutEpoch})
 	// This is the verdict of "exposure" and "offboard", so it must compare no time.
 	if status.RotationVersion >= settings.RelayoutVersion && status.OldestEpoch >= descriptor.Order.RelayoutEpoch {
 		status.RelayoutVersion = settings.RelayoutVersion
