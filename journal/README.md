@@ -502,7 +502,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Writes are slow for seconds after one of two zones returns | fixed | [slow-writes-after-second-zone-returns](bug-slow-writes-after-second-zone-returns.md) |
 | One client, or the onset of congestion, stops the first reads of all followers of a node | fixed | [watch-read-budget-debt](bug-watch-read-budget-debt.md) |
 | Slow followers of one address end the fast followers of another | fixed | [watch-event-payer](bug-watch-event-payer.md) |
-| One address's many followers of a large value delay another's | open | [watch-turns-by-stream](bug-watch-turns-by-stream.md) |
+| One address's many followers of a large value delay another's | fixed | [watch-turns-by-stream](bug-watch-turns-by-stream.md) |
 | Clients that do not read fill the kernel's memory beyond `memory_limit` | open | [unsent-bytes-outside-memory-limit](bug-unsent-bytes-outside-memory-limit.md) |
 | One slow probe keeps a client in a far zone | fixed | [one-probe-hides-near-zone](bug-one-probe-hides-near-zone.md) |
 | W3 is missed when half of the followers of 128 nodes on one machine reconnect at once | mitigated, not measured again | [watch-clients](watch-clients.md#runs) |

@@ -11,6 +11,8 @@ import (
 const (
 	// EventBufferSize is the most that one write of an event stream takes. It is the size of a TLS record.
 	EventBufferSize = 16 << 10
+	// eventTurnSize is the number of bytes after which a stream waits for a turn of its client.
+	eventTurnSize = 4 * EventBufferSize
 	// eventEndTimeout is how long a client has to accept the last event, so that it cannot delay a stop.
 	eventEndTimeout = 500 * time.Millisecond
 )
@@ -49,6 +51,8 @@ var eventBuffers = sync.Pool{New: func() any { return new([EventBufferSize]byte)
 type eventStream struct {
 	source     EventSource
 	connection *Connection
+	// turnSize counts the bytes since the stream's last turn.
+	turnSize int
 }
 
 // eventStreamSet has the streams of a listener.
@@ -93,7 +97,18 @@ func (s *eventStream) sendNext(writer io.Writer) (hasSent, isOpen bool) {
 		return false, !isLast
 	}
 	_, err := writer.Write(data)
+	s.turnSize += len(data)
 	return true, err == nil && !isLast
+}
+
+// continueOrQueue reports whether the stream may write now. Otherwise it calls onTurn later, which must not block. Clients
+// take turns, so that one with thousands of streams of a large value gets no more processor time than one with a single stream.
+func (s *eventStream) continueOrQueue(onTurn func(isAdmitted bool)) bool {
+	if s.turnSize < eventTurnSize {
+		return true
+	}
+	s.turnSize = 0
+	return s.connection.table.pacers.events.AdmitOrQueue(s.connection.Client, 1, onTurn)
 }
 
 // serveEventStream sends the body of source to a writer that blocks. It returns when that ends, or when isCancelled is closed.
@@ -109,7 +124,13 @@ func serveEventStream(source EventSource, connection *Connection, writer io.Writ
 	// A deadline would not end an HTTP/2 write whose connection is blocked.
 	timeout := time.AfterFunc(transferTimeout, connection.Interrupt)
 	defer timeout.Stop()
+	turns := make(chan bool, 1)
+	onTurn := func(isAdmitted bool) { turns <- isAdmitted }
 	for {
+		if !s.continueOrQueue(onTurn) {
+			timeout.Stop()
+			<-turns
+		}
 		timeout.Reset(transferTimeout)
 		if hasSent, isOpen := s.sendNext(writer); !isOpen {
 			return

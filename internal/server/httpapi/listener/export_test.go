@@ -8,6 +8,7 @@ const (
 	MaxHeaderSize           = maxHeaderSize
 	MaxStreamsPerConnection = maxStreamsPerConnection
 	TransferTimeout         = transferTimeout
+	EventTurnSize           = eventTurnSize
 	IdleTimeout             = idleTimeout
 )
 
@@ -16,7 +17,7 @@ func (listener *Listener) SetStreamLimit(streamCount int) {
 }
 
 func (listener *Listener) SetPacers(newPacer func() *admission.Pacer[ClientAddress]) {
-	listener.connections.pacers = &pacers{newPacer(), newPacer(), newPacer(), newPacer()}
+	listener.connections.pacers = &pacers{newPacer(), newPacer(), newPacer(), newPacer(), newPacer()}
 }
 
 func (listener *Listener) GetPacers() (handshakes, anonymousRequests, tokenRequests *admission.Pacer[ClientAddress]) {

@@ -2,10 +2,7 @@ package listener
 
 import (
 	"fmt"
-	"math"
 	"net"
-	"net/netip"
-	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -13,25 +10,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/apitest"
 )
-
-func TestStreamOfAnotherClientPassesAFloodOfStreams(t *testing.T) {
-	// With that count, the queue starts no worker.
-	queue := &streamQueue{workerCount: math.MaxInt16}
-	addStream := func(address string) *polledStream {
-		added := &polledStream{http1Stream: http1Stream{connection: &Connection{Client: NewClientAddress(netip.MustParseAddr(address))}}}
-		queue.addStreams(added)
-		return added
-	}
-	for range 3000 {
-		addStream("192.0.2.1")
-	}
-	other, taken := addStream("192.0.2.2"), make([]*polledStream, 2*streamBatchSize)
-	var violation error
-	if count := queue.takeStreams(taken, false); !slices.Contains(taken, other) {
-		violation = fmt.Errorf("the first %d turns went to one client", count)
-	}
-	knownbug.ExpectFailure(t, "bug-watch-turns-by-stream", violation)
-}
 
 func TestUnsentBytesFitBesideTheMemoryLimit(t *testing.T) {
 	bound, err := (&net.ListenConfig{Control: configureListenSocket}).Listen(t.Context(), "tcp", "127.0.0.1:0")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net/http"
 	"os"
 	"runtime"
@@ -18,6 +19,7 @@ const (
 	// Each quantum takes one processor a millisecond or two.
 	requestQuantum = 64
 	pacedInputSize = 16 << 10
+	eventQuantum   = 8
 	refusalQuantum = 128
 	// A round ends as soon as one processor is idle. A handshake for each would then queue ahead of the next reads.
 	processorsPerHandshake = 4
@@ -34,6 +36,8 @@ var errHandshakeRefused = errors.New("the node has no processor time for a TLS h
 // progress come first. Each kind of work has its own queue, so a flood of one kind leaves the others their turns.
 type pacers struct {
 	handshakes, anonymousRequests, tokenRequests, input *admission.Pacer[ClientAddress]
+	// events refuses nothing, and serves its clients strictly in turn.
+	events *admission.Pacer[ClientAddress]
 }
 
 func newPacers(yield func()) *pacers {
@@ -46,6 +50,7 @@ func newPacers(yield func()) *pacers {
 	return &pacers{
 		handshakes:        newPacer(countShares(processorCount, processorsPerHandshake)),
 		anonymousRequests: newPacer(requestQuantum * processorCount), tokenRequests: newPacer(requestQuantum * processorCount), input: newPacer(processorCount),
+		events: admission.NewPacer[ClientAddress](admission.PacerConfig{Yield: yield, Quantum: eventQuantum * processorCount, OverloadWait: math.MaxInt64}),
 	}
 }
 

@@ -1,12 +1,14 @@
 package listener
 
-// maxEventWrites is the turn of a stream with a large event, after which it goes behind the others.
+// After maxEventWrites, a stream goes behind the others in its queue.
 const maxEventWrites = 4
 
 // startEvents follows the header of a response with an EventSource. The stream then has no goroutine while its socket
 // accepts bytes. It uses a queue of its own, so that no read waits behind the followers of a popular key.
 func (s *polledStream) startEvents() {
 	s.queue, s.step = s.eventQueue, stepSendEvents
+	// The pacer's next round waits for a goroutine. It would not wait for the queue, where the flood would then form again.
+	s.onTurn = func(bool) { go s.sendEvents() }
 	s.releaseEmptyParser()
 	s.socket.setNonblocking(true)
 	s.events = openEventStream(s.eventSource, s.connection, s.signalInput)
@@ -19,6 +21,9 @@ func (s *polledStream) sendEvents() {
 		s.ownership.Store(streamIsOwned)
 		if s.socket.hasPeerClosed() {
 			s.closeEvents()
+			return
+		}
+		if !s.events.continueOrQueue(s.onTurn) {
 			return
 		}
 		switch hasSent, isOpen := s.events.sendNext(s.stream); {
