@@ -194,6 +194,14 @@ func (watch *Watch) GetStatus() WatchStatus {
 	return StatusDisconnected
 }
 
+// GetLastFailure returns the last reason for which the keys were not current, which may be newer than any Update.Cause.
+func (watch *Watch) GetLastFailure() error {
+	watch.mutex.Lock()
+	defer watch.mutex.Unlock()
+	_, cause := watch.findOldestProof()
+	return cause
+}
+
 // takeUpdate returns an update, or else the positive delay after which there may be one.
 func (watch *Watch) takeUpdate() (update Update, delay time.Duration) {
 	watch.mutex.Lock()

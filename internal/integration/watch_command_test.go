@@ -96,5 +96,6 @@ func TestWatchCommandPrintsLinesAndErrors(t *testing.T) {
 	waitUntil(t, "the watch prints the deletion", func() bool { return strings.Contains(cluster.readFile("lines"), `"a\tb"`+"\tabsent\n") })
 	watch.stop(t)
 	cluster.requireRun(1, "the key has 0 bytes", "watch", "")
-	cluster.requireRun(1, "not current after 1s", "watch", "a", "--timeout", "1s", "--endpoints", cluster.Nodes[0].URL+"/wrong")
+	wrongURL := cluster.Nodes[0].URL + "/wrong"
+	cluster.requireRun(1, "not current after 2s: "+wrongURL, "watch", "a", "--timeout", "2s", "--endpoints", wrongURL)
 }

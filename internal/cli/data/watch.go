@@ -1,7 +1,6 @@
 package data
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -79,12 +78,12 @@ func (printer *watchPrinter) printUpdates(ctx context.Context, watch *client.Wat
 	defer cancel()
 	timer := time.AfterFunc(timeout, cancel)
 	defer timer.Stop()
-	for cause := context.DeadlineExceeded; ; {
+	for {
 		update, err := watch.Next(ctx)
 		if err != nil {
-			return fmt.Errorf("the keys are not current after %v: %w", timeout, cause)
+			return fmt.Errorf("the keys are not current after %v: %w", timeout, watch.GetLastFailure())
 		}
-		if cause = cmp.Or(update.Cause, cause); update.Status == client.StatusCurrent {
+		if update.Status == client.StatusCurrent {
 			timer.Stop()
 		}
 		for _, change := range update.Changes {
