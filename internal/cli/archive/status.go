@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // FormatTime returns a form that ParseTime reads.
@@ -89,9 +88,9 @@ func (m *manifest) getInitialGap() Gap {
 	return Gap{Until: m.Periods[0].StartedAt, Cause: "it started then"}
 }
 
-// listGapsSince includes the initial gap, unless since differs from its end by no more than a user's clock may.
+// listGapsSince includes the initial gap.
 func (m *manifest) listGapsSince(since time.Time) (gaps []Gap) {
-	if initial := m.getInitialGap(); initial.Until.After(since.Add(wire.MaxClockSkew)) || m.IsPruned && initial.Until.After(since) {
+	if initial := m.getInitialGap(); initial.Until.After(since) {
 		gaps = append(gaps, initial)
 	}
 	return append(gaps, slices.DeleteFunc(m.getStatus(time.Time{}).Gaps, func(gap Gap) bool { return !gap.Until.IsZero() && !gap.Until.After(since) })...)

@@ -144,6 +144,7 @@ func TestUndoAcrossGapKeepsUnseenChanges(t *testing.T) {
 			for _, key := range keys {
 				a.write(newsroom, key, "original")
 			}
+			startedAt := time.Now()
 			a.startFollowing()
 			since := time.Now()
 			for _, key := range keys {
@@ -172,7 +173,7 @@ func TestUndoAcrossGapKeepsUnseenChanges(t *testing.T) {
 				t.Errorf("expected one gap, got %v", result.Gaps)
 			}
 			a.requireValues(values)
-			if result, _, err := a.runUndo(UndoOptions{Since: since.Add(-time.Hour)}, true); err != nil || len(result.Gaps) != 2 {
+			if result, _, err := a.runUndo(UndoOptions{Since: startedAt.Add(-time.Second)}, true); err != nil || len(result.Gaps) != 2 {
 				t.Errorf("expected the initial gap too, got %v and error %v", result.Gaps, err)
 			}
 			a.applyLocked(func() { a.tokens[0].CreatedAt = wire.NewTimestamp(since) })
