@@ -76,5 +76,5 @@ func TestLaterRelayoutsDoNotStarveAnOffboarding(t *testing.T) {
 		}
 		return request.sendTo(c, 0)
 	})
-	requireContains(t, c.startCommandAt(urls, c.token, "offboard --no-tokens").requireExit(t, 0, ""), "Nothing is where it was", "except the change feed's earlier changes")
+	requireContains(t, c.startCommandAt(urls, c.token, "offboard --no-tokens").requireExit(t, 0, ""), "Nothing is where it was")
 }

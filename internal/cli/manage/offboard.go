@@ -29,7 +29,6 @@ func newOffboardCommand() *cobra.Command {
   3. Replace the key of every node, while the data moves.
   4. Move again what was placed under the old keys, and wait until nothing is exposed.
 
-
 --dry-run lists the tokens and the decisions, and changes nothing. The exit code is 0 once all of it is
 complete and no decision is open, and otherwise 2. To continue, run it again. Once your token has been
 replaced, do so with the new token and without --new-token-file.`,
