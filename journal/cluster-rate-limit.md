@@ -57,4 +57,4 @@ At first each could have its creator's whole limit, so a stolen `admin` token ha
 | A limited token creates no `write` token | A syndicate could no longer manage its newsrooms within a limit. |
 | **Chosen:** their limits add up to at most the creator's | One check at the creation, and nothing on a write's path. |
 
-A thief can still revoke a token and create another, and gets a burst of 2R for each such pair of audited actions.
+A thief could still revoke a token and create another, and got a burst of 2R each time: 2,380 writes in 15 s with a limit of 10. Such a token, or a replacement of a limited one, now gets no permit for the 2 s in which its bucket would fill.

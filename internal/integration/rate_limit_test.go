@@ -78,3 +78,14 @@ func TestCreatedTokensShareTheRateLimitOfTheirCreator(t *testing.T) {
 	c.startCommand(syndicate, "token revoke --holder region").requireExit(t, 0, "")
 	c.startCommand(syndicate, "token create --role write --rate-limit 4").requireExit(t, 0, "")
 }
+
+func TestNewTokensAddNoBurstsToTheRateOfTheirCreator(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	creator, startedAt := c.runCommand("token create --role admin,write --rate-limit 10"), time.Now()
+	child := strings.TrimSpace(c.startCommand(creator, "token create --role write --rate-limit 10").requireExit(t, 0, ""))
+	const writeCount, minDuration = 20, 1900 * time.Millisecond
+	if c.measureWrites(child, writeCount, 0); time.Since(startedAt) < minDuration {
+		t.Errorf("a new token saved %d writes within %v, expected at least %v", writeCount, time.Since(startedAt), minDuration)
+	}
+}

@@ -232,6 +232,7 @@ func TestFinalImportOmitsACreatorThatTheSuccessorHasRevoked(t *testing.T) {
 		return strings.TrimSpace(old.startCommand(creator, "token create "+flags).requireExit(t, 0, ""))
 	}
 	parent, kept := createToken(old.token, "--role admin,write --holder parent"), createToken(old.token, "--role admin,write --holder kept")
+	createToken(kept, "--role write --holder confirmed")
 	child, snapshot := createToken(parent, "--role write --holder child"), old.getPath("tokens.json")
 	old.runDataCommand("token export " + snapshot)
 	laterChild, successor := createToken(parent, "--role write --holder later"), old.startRestoredCluster()
@@ -244,6 +245,9 @@ func TestFinalImportOmitsACreatorThatTheSuccessorHasRevoked(t *testing.T) {
 	old.runDataCommand("token export " + snapshot)
 	successor.runCommand("token import " + snapshot)
 	successor.requireWriteStatus(kept, http.StatusOK)
+	if listed := successor.runCommand("token list --json"); strings.Contains(listed, "provisional") {
+		t.Errorf("a token is still provisional after the final import:\n%s", listed)
+	}
 	for _, token := range []string{parent, child, laterChild} {
 		successor.requireWriteStatus(token, http.StatusUnauthorized)
 	}

@@ -55,6 +55,10 @@ func New(endpoint *rpc.Endpoint, catalog *directory.Catalog) *Limiter {
 
 // TakePermits implements api.Operations.
 func (l *Limiter) TakePermits(request api.PermitRequest, done func(int, error)) {
+	if request.EmptyAt != 0 && l.endpoint.GetTimestamp() < request.EmptyAt.Add(burstSeconds*time.Second) {
+		done(0, nil)
+		return
+	}
 	bucketCount := min(maxBucketCount, (request.RateLimit-1)/maxBucketRate+1)
 	first, deadline := l.endpoint.Random.Uint32N(bucketCount), l.endpoint.Clock.Now()+permitTimeout
 	takenCount, emptyCount := 0, 0

@@ -120,6 +120,8 @@ type Token struct {
 	IsCreateOnly bool
 	// IsProvisional marks a token from a predecessor's snapshot that was not final. A final one revokes it, unless it has it too.
 	IsProvisional bool
+	// HasLimitedCreator means that a token with a RateLimit created this one, or was replaced by it.
+	HasLimitedCreator bool
 }
 
 // Settings control maintenance in the whole cluster.

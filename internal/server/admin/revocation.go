@@ -135,7 +135,7 @@ func buildReplacement(actor wire.Token, request adminapi.RevokeTokensRequest, no
 	if hasChangedNames(token) && actor.UnnamedOrigin == "" {
 		token.FormerChain = getStoredChain(actor)
 	}
-	token.Issuer, token.CreatedAt = strings.Join(remaining, issuerSeparator), now
+	token.Issuer, token.CreatedAt, token.HasLimitedCreator = strings.Join(remaining, issuerSeparator), now, actor.RateLimit != 0
 	if containsPerson(request.Holders, token.Holder) {
 		return token, adminapi.ErrRefused.WithDetail("the replacement of your token needs a holder other than %q: set --new-holder", token.Holder)
 	}

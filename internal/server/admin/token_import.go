@@ -83,9 +83,9 @@ func checkTokenSource(catalog api.Catalog, clusterID string) error {
 
 // planTokenImport skips each token that a revocation in this cluster has selected, or would have selected.
 func planTokenImport(catalog api.Catalog, tokens []wire.Token) (update api.CatalogUpdate, result adminapi.ImportedTokens) {
-	isStored, isRevoked := map[wire.Digest]bool{}, idSet{}
+	isStored, isProvisional, isRevoked := map[wire.Digest]bool{}, map[wire.Digest]bool{}, idSet{}
 	for token := range catalog.Tokens {
-		isStored[token.Hash] = true
+		isStored[token.Hash], isProvisional[token.Hash] = true, token.IsProvisional
 	}
 	for hash, lineageID := range catalog.History.VisitRevokedTokens {
 		isRevoked[GetTokenID(hash)], isRevoked[lineageID] = true, true
@@ -94,7 +94,9 @@ func planTokenImport(catalog api.Catalog, tokens []wire.Token) (update api.Catal
 	for _, token := range tokens {
 		switch {
 		case isStored[token.Hash]:
-			result.StoredCount++
+			if result.StoredCount++; isProvisional[token.Hash] && !token.IsProvisional {
+				update.PutTokens = append(update.PutTokens, token)
+			}
 		case isRevoked.containsAny(append(getRelatedIDs(token), token.AncestorLineages.GetIDs()...)), slices.ContainsFunc(append(getIssuers(token), token.Holder), isHolderRevoked):
 			result.RevokedCount++
 		default:

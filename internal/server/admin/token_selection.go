@@ -134,7 +134,7 @@ func checkNamesMatch(catalog api.Catalog, selected []wire.Token, request adminap
 		wasRevoked := catalog.History != nil && catalog.History.GetSubjectVersion(getHolderSubject(person)) != 0
 		if !wasRevoked && !slices.ContainsFunc(selected, newHolderMatcher(person)) {
 			return adminapi.ErrRefused.WithDetail("no token was held or issued by %q. If the name is right, they were revoked by ID, before an upgrade or long ago: "+
-				`continue an offboarding with --no-tokens instead of --holder`, adminapi.RedactSecrets(person))
+				`continue an offboarding with --no-tokens instead of --holder. In a successor, name them in the --revoked-holder of each later token import`, adminapi.RedactSecrets(person))
 		}
 	}
 	return nil

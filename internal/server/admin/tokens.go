@@ -216,7 +216,7 @@ func buildToken(specification adminapi.TokenSpecification, actor wire.Token, now
 	token.UnnamedOrigin = getUnnamedOrigin(actor)
 	token.Ancestors = actor.Ancestors.AppendID(GetTokenID(actor.Hash))
 	token.AncestorLineages = actor.AncestorLineages.AppendID(actor.GetLineageID())
-	token.IsFromFirstToken = actor.IsFromFirstToken || isFirstToken(actor)
+	token.IsFromFirstToken, token.HasLimitedCreator = actor.IsFromFirstToken || isFirstToken(actor), actor.RateLimit != 0
 	token.SetPrefixes(GetEffectivePrefixes(specification))
 	if err := checkRights(token, actor); err != nil {
 		return token, publicapi.ErrForbidden.WithDetail("cannot create the token of %q: %v", token.Holder, err)

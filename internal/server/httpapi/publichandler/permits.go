@@ -28,6 +28,10 @@ func (handler *Handler) takePermits(request *listener.Request, token wire.Token,
 	seed := auth.DeriveKeeperSeed(header)
 	for deadline := time.Now().Add(maxWait); ; time.Sleep(importPermitInterval) {
 		permits := api.PermitRequest{Seed: seed, RateLimit: token.RateLimit, Count: count - takenCount}
+		if token.HasLimitedCreator {
+			// Each new token has a full bucket, so its creator could otherwise multiply its rate by creating and revoking them.
+			permits.EmptyAt = token.CreatedAt
+		}
 		grantedCount, err := nodeaccess.CallWithTimeout(handler.node, func(operations api.Operations, done func(int, error)) {
 			operations.TakePermits(permits, done)
 		})
