@@ -510,5 +510,5 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | An undo reported success while the thief was still writing | fixed | [undo-misses-racing-thief](bug-undo-misses-racing-thief.md) |
 | An undo revived a key that its owner had deleted | fixed | [undo-reverts-identical-write](bug-undo-reverts-identical-write.md) |
 | Maintenance traffic exceeds the limit of A6 | open | [maintenance-exceeds-limit](bug-maintenance-exceeds-limit.md) |
-| A relayout does not move the change feed | open | [feed-stays-at-known-holders](bug-feed-stays-at-known-holders.md) |
+| A relayout did not move the change feed | fixed | [feed-stays-at-known-holders](bug-feed-stays-at-known-holders.md) |
 | A batch stops the last reachable holders while nodes are absent | open, in part fixed | [batch-stops-last-copies](bug-batch-stops-last-copies.md) |

@@ -1,13 +1,18 @@
-# A relayout does not move the change feed (open)
+# A relayout did not move the change feed
 
 **Found by** the design of the [change feed](change-feed.md).
 
-**Symptom.** An insider can block the segments and the superseded values from before their cutoff, also after `offboard`. A consumer that is behind that cutoff
-gets `unavailable` for the shard until the block ends or its cursor expires. It gets no gap. A consumer that has caught up, and a new cursor, need none of those objects.
+**Symptom.** An insider could block the segments and the superseded values from before their cutoff, also after `offboard`. A consumer that was behind that cutoff
+got `unavailable` for the shard until the block ended or its cursor expired.
 
-**Cause.** Relocation and the exposure age cover only what pages and `recent` refer to.
+**Cause.** Relocation covered only what pages and `recent` refer to.
 
-**Option.** Not built: the leader could copy these objects in a relayout, as it does for a removal. That would add up to an hour of writes to every relayout, about 9% at the
-full size (calculated), for objects that expire within that hour anyway. Counting them in the verdict would let a blocked old value hold up an offboarding.
+**Fix.** The leader already copied these objects for a removal. It now also copies those from before the first epoch after a relayout, and the verdict counts their epochs. No format changes.
+That adds up to an hour of writes to a relayout, about 9% at the full size (calculated). It commits each copied segment at once, because the next leader would otherwise copy it again.
 
-**Test.** The expected failure `TestFeedFromBeforeTheCutoffSurvivesABlockOfItsKnownHolders`.
+| An object that cannot be read | Verdict |
+|---|---|
+| Skip it, as a removal does | One timeout would make `exposure` certify a copy that has not moved. |
+| **Wait until it moves or expires, and skip only one that every holder reports lost** | Adopted. A blocked current value already holds up a relayout, and without a bound. |
+
+**Tests.** `TestFeedFromBeforeTheCutoffSurvivesABlockOfItsKnownHolders`, `TestFeedNeedsNoCopyFromBeforeARelayout`, `TestRelayoutWaitsForABlockedSegmentAndMovesTheOthers`, `TestRelayoutDoesNotWaitForLostObjectsOfTheFeed`.

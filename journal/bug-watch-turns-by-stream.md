@@ -1,11 +1,17 @@
-# One address's many followers of a large value delay another's
+# One address's many followers of a large value delayed another's
 
-**Open.** One address opened 3,000 followers of a key of 1 MiB that changed every second, at a node with two processors. Another address's follower of that key had no `current` for 14.9 s, which misses W3.
-Its followers of 1 KB and 20 KB, and its reads and writes, were not delayed.
+**Symptom.** One address opened 3,000 followers of a key of 1 MiB that changed every second, at a node with two processors. Another address's follower of that key had no `current` for 14.9 s.
 
-**Cause.** Streams take turns of 64 KiB in the order of their arrival, whatever their client. A client library stays while 8 KiB a second arrive, because it cannot tell that from its own slow link.
+**Cause.** Streams took turns of 64 KiB in the order of their arrival, whatever their client.
 
-**Options.** Turns by client in `streamQueue` would cover HTTP/1.1 while processors are the limit. HTTP/2 streams have goroutines instead, and a full link is shared by TCP connection.
-A complete fix therefore needs a budget of bytes a second for each client, and the node does not know its link's rate.
+| Option | Verdict |
+|---|---|
+| Turns by client in `streamQueue` | It would not cover HTTP/2, whose streams have goroutines. |
+| A limit on each client's large events in progress | Slow followers would stall all others behind their proxy. |
+| A budget of bytes a second for each client | The node does not know its link's rate. |
+| After each 64 KiB, a stream waits for a turn in a pacer, and then returns to its queue | No `current` for 5.3, 20 and 20 s in runs of 20 s with HTTP/1.1. The pacer's rounds do not wait for that queue, so the flood formed there again. |
+| **The same, but a goroutine sends each turn** | Adopted. A waiting or slow stream holds nothing, and an uncontended turn costs one mutex. |
 
-**Test.** `TestStreamOfAnotherClientPassesAFloodOfStreams` is an expected failure, and checks the order of the queue only.
+The turns divide processor time. TCP divides a full link by connection, as for any download.
+
+**Test.** `TestStreamOfAnotherClientPassesAFloodOfStreams`.
