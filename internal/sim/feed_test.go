@@ -324,4 +324,3 @@ func TestConsumerDetectsPlantedFaults(t *testing.T) {
 		}
 	}
 }
-
