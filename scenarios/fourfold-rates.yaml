@@ -11,7 +11,7 @@ schedule:
   snapshot: 25s
   rotation: 80s
   recovery: 20s
-  final_read: 40s
+  final_read: 30s
 
 keys:
   count: 50000000
