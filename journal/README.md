@@ -6,6 +6,8 @@ Each `bug-*.md` file describes one bug. The other files record design decisions 
 
 [Where the time goes](where-the-time-goes.md) divides the time of machines and reads at the full size, and [the handover of load](load-handover.md) keeps its generators on schedule.
 
+[The speed targets](speed-targets.md) has each target with its result and its limit. [Large machines](large-machines.md) and [the load ratio](load-ratio.md) trace two of the misses.
+
 [The retry storm](retry-storm.md) shows what made slow nodes send more packets, and what each remedy gains.
 
 [Clients in a congestion](clients-in-a-congestion.md) explains why warm readers missed more reads than cold ones.
@@ -481,6 +483,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A node that was cut off reported its shards as down | fixed | [hot-shard-relays](hot-shard-relays.md#what-failed) |
 | A flood that moves between key ranges exceeds the load ratio | open, in whole or in part | [moving-hot-range](bug-moving-hot-range.md) |
 | The onset of a hot shard exceeds the load ratio at one member | open, in whole or in part | [hot-shard-onset-loads-one-member](bug-hot-shard-onset-loads-one-member.md) |
+| A shard with most reads and writes exceeds the load ratio under a block | open | [hot-writes-exceed-load-ratio](bug-hot-writes-exceed-load-ratio.md) |
 | Reads waited for the syncs of undecided writes and seals | fixed, unless the leader is silent too | [slow-disks](slow-disks.md) |
 | Repeated recoveries prevented an election on slow disks | fixed | [repeated-recoveries-prevent-election](bug-repeated-recoveries-prevent-election.md) |
 | A reset fell back to the backup after a rotation among the lost nodes | fixed | [reset-after-rotation-among-lost-nodes](bug-reset-after-rotation-among-lost-nodes.md) |

@@ -14,6 +14,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
 	"github.com/jorvik-press/shiftkv/internal/lab/slowdown"
@@ -27,7 +28,7 @@ import (
 )
 
 var (
-	costNodeCount     = flag.Int("cost.nodes", 0, "run TestMeasureDatagrams with this node count")
+	costNodeCount     = flag.Int("cost.nodes", 0, "run TestMeasureDatagrams and TestShardWithMostWritesStaysWithinLoadRatio with this node count")
 	costModelledCount = flag.Int("cost.modelled-nodes", 0, "give each shard the group size and the load that it has in a cluster of this size")
 	costKeyCount      = flag.Int("cost.keys", 100_000, "the number of keys of the modelled cluster")
 	costStoredCount   = flag.Int("cost.stored", 200_000, "the limit on the keys that one shard stores")
@@ -146,6 +147,8 @@ type costRun struct {
 	zipf               keyspace.Zipf
 	modelledShardCount int
 	apps               []readerApp
+	// hotShare is the share of the reads and writes that go to uniform keys of one shard.
+	hotShare float64
 }
 
 // costProfile has the values of the flags with similar names.
@@ -206,6 +209,9 @@ func (r *costRun) buildRecords(t *testing.T, genesis *wire.Genesis, groupSize in
 
 // drawKey deals the ranks to the modelled shards in turn. The simulated shards are spread evenly among those.
 func (r *costRun) drawKey() history.KeyIndex {
+	if r.hotShare > 0 && r.Random.Float64() < r.hotShare {
+		return r.contents[0].getKeyOfRank(r.Random.IntN(denseKeyCount))
+	}
 	for stride := r.modelledShardCount / len(r.contents); ; {
 		rank := r.zipf.DrawRank(r.Random)
 		if modelledShard := rank % r.modelledShardCount; modelledShard%stride == stride/3 {
@@ -300,4 +306,30 @@ func TestMeasureDatagrams(t *testing.T) {
 	}
 	r.measurePhase("onset", 5*time.Second)
 	r.measurePhase("attack", time.Duration(*costSecondCount)*time.Second)
+}
+
+// One shard takes nine tenths of the reads and of the writes, from the instant at which 10% of the nodes are blocked.
+func TestShardWithMostWritesStaysWithinLoadRatio(t *testing.T) {
+	if *costNodeCount == 0 {
+		t.Skip("-cost.nodes is not set")
+	}
+	var violation error
+	for seed := uint64(1); seed <= 4 && violation == nil; seed++ {
+		r := startCostRun(t, costProfile{*costNodeCount, 0, *costKeyCount, *costStoredCount, *costRoundTrip, seed})
+		nodes := r.ListNodes()
+		r.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+		r.startDesignWrites(nodes[len(nodes)/10:], r.drawKey)
+		r.runReads(3 * time.Second)
+		r.hotShare = 0.9
+		for _, node := range nodes[:len(nodes)/10] {
+			r.GetMachine(node).LossRate = 1
+		}
+		startCounts := r.countPeerRequests()
+		reads, _ := r.runReads(10 * time.Second)
+		r.require(r.GetFailure() == nil && reads.countMisses() == 0, "seed %d: %v, with the failure %v, expected no miss", seed, reads, r.GetFailure())
+		if ratio := r.getLoadRatio(startCounts, len(reads)); ratio > 4 {
+			violation = fmt.Errorf("seed %d: A3 is %.2f, expected at most 4", seed, ratio)
+		}
+	}
+	knownbug.ExpectFailure(t, "bug-hot-writes-exceed-load-ratio", violation)
 }
