@@ -59,6 +59,7 @@ func newRunCommand() *cobra.Command {
 	}
 	set := command.Flags()
 	set.IntVar(&flags.overrides.NodeCount, "nodes", 0, "node count, which also scales the rates (default: the scenario's)")
+	set.IntVar(&flags.overrides.KeyCount, "keys", 0, "key count; scale it with --nodes to keep each node's share of the sweep and of relocation (default: the scenario's)")
 	set.Uint64Var(&seed, "seed", 0, "seed of the load and the faults (default: the scenario's)")
 	set.DurationVar(&flags.overrides.Duration, "duration", 0, "length of the attack phase (default: the scenario's)")
 	set.Float64Var(&flags.overrides.RateFactor, "rate-factor", 1, "multiplier of the scenario's read and write rates")

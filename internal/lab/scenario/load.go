@@ -17,6 +17,7 @@ import (
 // Overrides replace values of the file. A zero or nil field has no effect.
 type Overrides struct {
 	NodeCount int
+	KeyCount  int
 	Seed      *uint64
 	Duration  time.Duration
 	// RateFactor multiplies the rates of reads and writes.
@@ -61,6 +62,7 @@ func Parse(content []byte, overrides Overrides) (Scenario, error) {
 
 func (s *Scenario) applyOverrides(overrides Overrides) {
 	s.NodeCount = cmp.Or(overrides.NodeCount, s.NodeCount)
+	s.Keys.Count = cmp.Or(overrides.KeyCount, s.Keys.Count)
 	s.Duration = cmp.Or(overrides.Duration, s.Duration)
 	s.Seed = *cmp.Or(overrides.Seed, &s.Seed)
 	s.Network.PeerLossPercent = *cmp.Or(overrides.PeerLossPercent, &s.Network.PeerLossPercent)

@@ -38,8 +38,8 @@ func TestParseNamesTheLineOfEachMistake(t *testing.T) {
 }
 
 func TestParseAppliesOverrides(t *testing.T) {
-	parsed, err := Parse([]byte(minimalScenario), Overrides{NodeCount: 40, Seed: new(uint64(0)), Duration: time.Minute})
-	if err != nil || parsed.NodeCount != 40 || parsed.Seed != 0 || parsed.Duration != time.Minute {
+	parsed, err := Parse([]byte(minimalScenario), Overrides{NodeCount: 40, KeyCount: 77, Seed: new(uint64(0)), Duration: time.Minute})
+	if err != nil || parsed.NodeCount != 40 || parsed.Keys.Count != 77 || parsed.Seed != 0 || parsed.Duration != time.Minute {
 		t.Fatalf("Parse returned %+v, %v", parsed, err)
 	}
 }
