@@ -216,3 +216,25 @@ One machine holds 256 nodes at the normal rates, so it cannot answer these:
    It also tests the report's new tables on separate machines.
 2. The first such run was invalid, like all before it. Does [handing the load over](load-handover.md) keep the generators on schedule? Only many generators on busy hosts can show that, and repeating that run costs a third of the full size.
 3. Does the final design pass the whole of `full-scale.yaml`, and [where does its time go](where-the-time-goes.md)? Only 4,096 nodes can answer that, in the shape of the last series.
+
+### Four times the rates
+
+1,024 nodes and 50 million keys at 150,000 reads/s and 5,000 writes/s, on 128 five-core machines. Both runs were invalid, and used 165 and 163 core-hours.
+
+| | `4cb61cca`, seed 701 | `1ca7b6dd`, seed 702 |
+|---|---|---|
+| Steal at the median machine; worst generator's lag | 2.3%; 4,352 ms | 10.6%; 476 ms |
+| Safety violations | 0 in 35.8 million operations | 0 in 35.5 million |
+| Missed reads | 98,680 of 32.1 million, all at three stalled generators | 10 of 31.8 million, 4 of them of keys written after the cutoff |
+| At the generators on schedule | 0 of 27.9 million | All 10 |
+| Median read; median write | 56; 98 ms | 67; 107 ms |
+| A3; A4; A5; A7; A8 | 2.35; 99.90%; 1.06; 0.1 s; 1.27 | 3.13; 99.98%; 1.03; 6.1 s; 1.23 |
+| A6 at the busiest and the mean node, against 300 KB/s | 457; 226 | 524; 235 |
+| Memory | 252 MiB | 254 MiB |
+| A read under attack | 9.1 datagrams, 1,028 µs | 9.4 datagrams, 1,028 µs |
+
+- **Nothing saturated.** The median machine was 41% idle, and there was no storm. A6 fails at these rates, as [calculated](maintenance-bytes.md).
+- The first run's final read had 15 s, and ended at about 89% of its keys. That was my scenario's fault, and it now has 30 s.
+- **All 10 misses were in the block's first 5 s,** while a tenth of the machines with nodes lost a third or more of their time. In six, the client's retry budget withheld attempts after a slow or declined hedge, for up to 1.4 s. An app reads four times as often here, so it has more concurrent reads to pay for.
+  One had 13 attempts, which were silent or refused. In the other three, attempts at six or more nodes were unanswered around 94 s, when 8,209 attempts in one second waited for barriers. I did not find which shard that was, or why.
+- I left the budget unchanged. It is part of what ended [the storm](retry-storm.md), and no second full-size run could have checked a change.

@@ -25,7 +25,20 @@ It had 171 machines, with steal and late reads for every 5 s.
 | **Move the load while the steal is high (chosen)** | Below. |
 
 A generator pauses within a second of passing 25%, and the others take over its rate within another. While paused, it measures the steal under a synthetic load, because an idle machine shows little on any host.
-It resumes after 10 s under 12%, over 15 s.
+It resumes after 5 s under 18%, over 15 s.
 
 The rule of validity is unchanged: every operation that any generator schedules counts toward its lag and toward the gates. The decision never sees a request's result, so it cannot hide a collapse of the cluster.
 It does remove readers on starved machines from the run, which is its purpose. Machines with nodes keep whatever steal they get. The total rate is low by one generator's share for about a second after each pause.
+
+## Results
+
+| `fourfold-rates.yaml` | `4cb61cca`, 38 fixed generators | `1ca7b6dd`, 48 that can pause |
+|---|---|---|
+| Steal at the median machine; at the p90 machine with nodes | 2.3%; 13% | 10.6%; 33% |
+| Worst lag at p99.9 | 4,352 ms | 476 ms |
+| Generators over 50 ms | 5 | 8 |
+| Missed reads | 98,680 | 10 |
+
+**The second run was invalid too,** on much busier hosts. It resumed a generator only after 10 s under 12%, so 14 to 20 were paused at all times, near the limit of 19. At least five of the eight late generators then had to continue at 35 to 57% of steal.
+On the steal of that run's other machines, the shorter wait pauses about a fifth fewer (calculated). Two generators went from under 25% to a stall within one step, and one was late at low steal, which is untraced.
+The measurement before the run did not tell the two hours apart: its median was 3.4 and 4.6%.

@@ -11,9 +11,9 @@ import (
 
 const (
 	// Generators fall behind their schedule from about 40% of steal on. One pauses above pauseStolenShare, and resumes below resumeStolenShare.
-	pauseStolenShare, resumeStolenShare = 0.25, 0.12
+	pauseStolenShare, resumeStolenShare = 0.25, 0.18
 	// resumeDelay is how long the steal must stay low, and rampDuration lets the readers reopen their connections gradually.
-	resumeDelay, rampDuration = 10 * time.Second, 15 * time.Second
+	resumeDelay, rampDuration = 5 * time.Second, 15 * time.Second
 	// minWeightShare of the greatest sum remains after a pause, so the other generators have the capacity for the load.
 	minWeightShare = 0.6
 )
