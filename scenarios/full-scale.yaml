@@ -1,6 +1,6 @@
 # The whole job, for several machines: 4,096 nodes with default settings, 200 million keys, 150,000 reads/s and 5,000
 # writes/s. 409 nodes are blocked for 5 minutes, and then 409 are flooded for 5 minutes at 25 times their normal rate.
-# Meanwhile 2% crash, and one machine's nodes are all killed and restarted. The schedule takes 846 s.
+# Meanwhile 2% crash, and one machine's nodes are all killed and restarted. The schedule takes 826 s.
 nodes: 4096
 duration: 10m
 
@@ -12,7 +12,7 @@ schedule:
   snapshot: 25s
   rotation: 80s
   recovery: 20s
-  final_read: 80s
+  final_read: 60s
 
 keys:
   count: 200000000
