@@ -16,7 +16,7 @@ An attack cannot cause that for an object with 9 or more copies, so it still del
 | Case | Why |
 |---|---|
 | The absent nodes could explain the count: 7 or more for an object that has 2 copies left. | An object of 16 copies has the same count if an insider has blocked 14 of its holders. |
-| The object's page has not been counted since the last absence. | The summary of a shard leaves out outdated counts. This case was not run. |
+| The object's page has not been counted since the last absence. | The summary of a shard leaves out outdated counts. On [52 real nodes](independent-check-12.md) with one absent, a batch was approved in the first seconds after the absence, and 5 of 5 such values were then unreadable. |
 
 | Option | Verdict |
 |---|---|
