@@ -55,9 +55,11 @@ type Connection struct {
 	Client ClientAddress
 	// IsConfidential is set for TLS and for loopback.
 	IsConfidential, isHTTP2 bool
-	// clientCount points to the number of connections of client. The table's mutex guards it and index.
-	clientCount *int
-	index       int
+	// clientCount points to the number of connections of client, and inputChargedAt is the time of the accept or of the last
+	// chargeInput. The table's mutex guards them and index.
+	clientCount    *int
+	inputChargedAt time.Time
+	index          int
 
 	// sendCount counts the writes in progress, to the socket or to an HTTP/2 stream.
 	requestCount, sendCount atomic.Int32
@@ -158,7 +160,7 @@ func (connection *Connection) Read(buffer []byte) (int, error) {
 		return count, err
 	}
 	table := connection.table
-	if isShort := table.evictForMemory(time.Now()); connection.isHTTP2 && (isShort || !table.pacers.input.Admit(connection.Client, 1)) {
+	if isExcessive := table.chargeInput(connection, time.Now()); connection.isHTTP2 && (isExcessive || !table.pacers.input.Admit(connection.Client, 1)) {
 		table.countDrop(&table.droppedCount, connection.Client)
 		_ = connection.Close()
 		return 0, net.ErrClosed

@@ -22,6 +22,7 @@ const (
 	evictionSampleSize = 64
 	// shareResolution is the number of steps in which an eviction compares the clients' shares of the table.
 	shareResolution    = 16
+	minInputInterval   = time.Second
 	stallCheckInterval = 100 * time.Millisecond
 	idleCheckInterval  = 5 * time.Second
 )
@@ -59,7 +60,7 @@ func NewConnectionTable(limit int) *ConnectionTable {
 func (table *ConnectionTable) Add(socket net.Conn, now time.Time) *Connection {
 	remote, _ := socket.RemoteAddr().(*net.TCPAddr)
 	address := remote.AddrPort().Addr()
-	added := &Connection{Conn: socket, table: table, Client: NewClientAddress(address), IsConfidential: address.IsLoopback()}
+	added := &Connection{Conn: socket, table: table, Client: NewClientAddress(address), IsConfidential: address.IsLoopback(), inputChargedAt: now}
 	added.idleSince.Store(int64(now.Sub(table.createdAt)))
 
 	table.evictForMemory(now)
@@ -121,6 +122,18 @@ func (table *ConnectionTable) evictForMemory(now time.Time) bool {
 		table.evict(table.selectEviction(-1, now))
 	}
 	return table.guard.isShort
+}
+
+// chargeInput follows each pacedInputSize that connection receives, and reports whether the process lacks the memory for that.
+// While memory is short, a client may still send that much in each minInputInterval, divided among its connections. So a
+// flood does not close the connections of other readers.
+func (table *ConnectionTable) chargeInput(connection *Connection, now time.Time) (isExcessive bool) {
+	isShort := table.evictForMemory(now)
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	interval := now.Sub(connection.inputChargedAt)
+	connection.inputChargedAt = now
+	return isShort && interval < time.Duration(*connection.clientCount)*minInputInterval
 }
 
 // evictStalled frees the memory and the streams of clients that have stopped receiving. Its callers lack those.

@@ -81,6 +81,36 @@ func TestConnectionsFollowTheMemoryInUse(t *testing.T) {
 	}
 }
 
+// inputSocket has endless input.
+type inputSocket struct{ apitest.FakeSocket }
+
+func (*inputSocket) Read(buffer []byte) (int, error) { return len(buffer), nil }
+
+func TestShortageOfMemoryClosesOnlyTheHTTP2ConnectionsOfAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewConnectionTable(1600)
+		table.guard.readMemory = func() memoryUsage { return memoryUsage{liveSize: 100 << 20, limit: 100 << 20} }
+		addConnections := func(address string, count int) (last *Connection) {
+			for range count {
+				last = table.Add(&inputSocket{apitest.FakeSocket{Remote: address}}, time.Now())
+				last.isHTTP2 = true
+			}
+			return last
+		}
+		reader, flood, input := addConnections("192.0.2.1", 1), addConnections("192.0.2.2", 100), make([]byte, pacedInputSize)
+		time.Sleep(minInputInterval)
+		if _, err := flood.Read(input); err == nil {
+			t.Error("a client with 100 connections kept one that had input")
+		}
+		if _, err := reader.Read(input); err != nil {
+			t.Errorf("the only connection of another client was closed: %v", err)
+		}
+		if _, err := reader.Read(input); err == nil {
+			t.Error("that connection stayed open although it exceeded the rate of input")
+		}
+	})
+}
+
 func TestOnlyIdleConnectionsExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := NewConnectionTable(10)
