@@ -12,6 +12,13 @@
 | After each 64 KiB, a stream waits for a turn in a pacer, and then returns to its queue | No `current` for 5.3, 20 and 20 s in runs of 20 s with HTTP/1.1. The pacer's rounds do not wait for that queue, so the flood formed there again. |
 | **The same, but a goroutine sends each turn** | Adopted. A waiting or slow stream holds nothing, and an uncontended turn costs one mutex. |
 
+The same flood, in three alternating runs of 20 s over loopback with TLS, gave the other follower these longest times without `current`:
+
+| Protocol | Before | After |
+|---|---|---|
+| HTTP/1.1 | The whole run, each time | 1.0 s, each time |
+| HTTP/2 | 5.9, 4.2 and 4.0 s | 1.1 s, each time |
+
 The turns divide processor time. TCP divides a full link by connection, as for any download.
 
 **Test.** `TestStreamOfAnotherClientPassesAFloodOfStreams`.

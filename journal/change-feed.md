@@ -52,6 +52,8 @@ The cost followed the bytes: the nodes allocated 10 GB, because each record was 
 | A change refers to the page | Not built. It would keep 16 KiB for a swap of one key, and need a row for each page. |
 | **From 256 KiB on, the importer stores the segment, and the swap has its reference** | Adopted. Rows may then follow changes of the tail, so a reply and a run of the keeper end where the other kind begins. Smaller swaps keep their records, which limits the rows. |
 
+Both forms stay. Segments alone would add a row for each small request, of which a shard keeps 16,384, and records alone cost the CPU time below.
+
 The same import, in three alternating runs on a busy machine:
 
 | | CPU time of the nodes, s | Duration, s | Peak RSS of a node, MiB | Disk of a node, MiB |
@@ -103,7 +105,9 @@ delayed deletions fall within the measurement. Without a consumer:
 The second row misses the target, and precedes the turns and the shared syncs. The third has both, but is noisier. A profile of the second row shows no single cause: about 1% each for appending changes, handling the puts of segments, and larger snapshots, and 2% each for the garbage collector and Pebble.
 
 Six further pairs ran bbe4acc0 and a6374f59 at once, on 32 nodes at 1,000 writes/s, with a load average of 100 to 220 on 32 cores. A write cost +1%, -6%, 0%, +3%, +11% and +22%, and the first pair was saturated.
-That spread neither confirms nor refutes the target, which needs an idle machine.
+That spread neither confirms nor refutes the target. So the same two clusters ran alternately on an idle machine of 32 cores, at 2,000 writes/s for 15 s, with bbe4acc0 and 46657d86.
+A write cost 1,961, 1,950, 1,943 and 2,092 µs without the feed, and 2,298, 2,184, 2,308 and 2,382 µs with it. That is **18%** by the medians, so the target is missed, and the turns and the shared syncs saved no measurable CPU time.
+The commits also differ by the watches and the other work between them.
 
 `TestMaintenanceBytes -maintenance-writes 5000` at the same two commits gives 224 and 230 KB/s a node with uniform writes, and 162 and 171 with Zipf writes. Its run fills about two thirds of the segment table.
 
