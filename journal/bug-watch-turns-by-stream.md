@@ -17,7 +17,7 @@ The same flood, in three alternating runs of 20 s over loopback with TLS, gave t
 | Protocol | Before | After |
 |---|---|---|
 | HTTP/1.1 | The whole run, each time | 1.0 s, each time |
-| HTTP/2 | 5.9, 4.2 and 4.0 s | 1.1 s, each time |
+| HTTP/2 | 5.9, 4.2 and 4.0 s | 1.1, 1.1 and 1.5 s |
 
 The turns divide processor time. TCP divides a full link by connection, as for any download.
 
