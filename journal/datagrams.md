@@ -146,7 +146,7 @@ No run had a safety violation. **The first run of `c3d337a` is invalid,** with a
 | Peak memory | 134; 137; 146 MiB | 159; 148; 151 MiB | 1.07 | |
 | A3 | 2.78; 2.50; 2.58 | 3.06; 3.11; 3.13 | 1.22 | No higher: **missed** |
 
-The CPU times overlap, and the pair without steal has a ratio of 0.87. A3 is above every run of `e56e9aa`, on other seeds. The cause is not established.
+The CPU times overlap, and the pair without steal has a ratio of 0.87. A3 is above every run of `e56e9aa`, on other seeds. [The load ratio](load-ratio.md) has the cause.
 
 After each run, two fresh clusters of three nodes were [saturated](../docs/performance.md#three-nodes-at-saturation), each version by its own generator and with its default processors.
 No operation failed, and every history was linearizable. The steal was not measured separately, so these ratios use the medians of all three runs.
@@ -160,7 +160,7 @@ No operation failed, and every history was linearizable. The steal was not measu
 
 Reads were worse in every pair, although [they had gained 1.9 times](request-overhead.md#results) on 8 cores. One further pair ran under `taskset` on 8 cores of a shared machine:
 `c3d337a` had 11,860 reads a CPU-second and 37,882 a second, and `6b70b232`, shortly before `6ef93f04`, had 24,617 and 71,144. So the gain still exists, and seems to depend on the core count.
-On 32 cores a node takes 10 processors, which may divide its batches. That was not profiled, and `GOMAXPROCS=2` was not tried there.
+On 32 cores a node takes 10 processors, which may divide its batches. That guess was wrong: [the client's lock](large-machines.md) was the limit.
 
 ## The remaining limits
 

@@ -44,6 +44,24 @@ A client without contention does not spin. With 16,000 to 18,000 reads/s it took
 
 Wrong guesses: the pacing of barriers, the nodes' idle processors, and a regression after `1a6dddc9`. The first gains nothing, the second at most a fifth, and on few cores the nodes are as cheap as they were.
 
+## Results
+
+`df54b5ed` ran alternately with the others on an idle 32-core machine, with [the documented command](../docs/performance.md#three-nodes-at-saturation) and each version's default processors. 64 nodes add `--concurrency 4096 --warm-up 15s`.
+The generator of `df54b5ed` drove all but `c69bd01`, the first version, which had its own. For `c3d337a` its writes omitted the parameter `write_id`, which that version refuses.
+No operation failed, and every history was linearizable. The host delayed the first round of `c3d337a` most, by 3% of its time.
+
+| | `df54b5ed` | `c3d337a` | `c69bd01` | etcd 3.7.5 | Ratios of the medians |
+|---|---|---|---|---|---|
+| Reads a CPU-second | 22,971; 24,085; 22,217 | 13,241; 14,168; 16,156 | 6,041; 6,330; 6,332 | 6,541; 6,946; 6,514 | 1.62; 3.6; 3.5 |
+| Reads/s | 134,612; 141,236; 133,169 | 74,574; 78,807; 90,866 | 80,038; 90,189; 87,276 | 82,073; 89,010; 81,368 | 1.71; 1.54; 1.64 |
+| Writes a CPU-second | 2,794; 3,092; 2,901 | 2,753; 3,661; 3,472 | 1,109; 1,213; 1,140 | 2,761; 3,122; 2,718 | **0.84**; 2.5; 1.05 |
+| Writes/s | 18,522; 20,749; 19,685 | 12,827; 16,248; 15,474 | 16,018; 17,565; 16,948 | 29,752; 33,085; 27,776 | 1.27; 1.16; **0.66** |
+| 64 nodes: reads a CPU-second | 7,642; 8,484; 7,907 | 5,603; 6,917; 6,881 | | | 1.15 |
+| 64 nodes: reads/s | 95,391; 108,580; 96,286 | 78,555; 102,953; 99,641 | | | 0.97 |
+
+**A write costs more than at `c3d337a`** in two of the three pairs, and the ratio was 1.02 in the last comparison. A node there had 2 processors, and now has 10, which [cost 13% earlier](write-cost.md#three-nodes-at-saturation).
+The change feed [adds 6%](change-feed.md#results). The rest was not bisected: the runs of `c3d337a` alone differ by a third.
+
 ## Profiles
 
 Each sample of `perf` counts in the first row that matches its stack. The columns ran at a high priority on the busy machine.
