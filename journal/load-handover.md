@@ -30,6 +30,9 @@ It resumes after 5 s under 18%, over 15 s.
 The rule of validity is unchanged: every operation that any generator schedules counts toward its lag and toward the gates. The decision never sees a request's result, so it cannot hide a collapse of the cluster.
 It does remove readers on starved machines from the run, which is its purpose. Machines with nodes keep whatever steal they get. The total rate is low by one generator's share for about a second after each pause.
 
+At most 40% may pause, but each generator first checked that only against weights that were a second old. All that passed 25% in the same second stayed paused, so the whole load could stop.
+Those with the highest indexes now resume at once. The runs below preceded that fix.
+
 ## Results
 
 | `fourfold-rates.yaml` | `4cb61cca`, 38 fixed generators | `1ca7b6dd`, 48 that can pause |

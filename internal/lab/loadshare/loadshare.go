@@ -49,12 +49,15 @@ func (t *Table) SetWeight(index int, weight float64) {
 }
 
 // RecordSteal takes this machine's steal over the last interval, measured under load, and returns its new weight.
-func (t *Table) RecordSteal(stolenShare float64, interval time.Duration) (weight float64) {
+func (t *Table) RecordSteal(stolenShare float64, interval time.Duration) float64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	weight = t.weights[t.ownIndex]
+	weight, minSum := t.weights[t.ownIndex], minWeightShare*float64(len(t.weights))
 	switch {
-	case stolenShare > pauseStolenShare && t.sumWeights()-weight >= minWeightShare*float64(len(t.weights)):
+	// Generators that pause in the same interval do not know of each other. Those with the highest indexes then resume.
+	case weight == 0 && t.sumWeights()+float64(countPaused(t.weights[t.ownIndex+1:])) < minSum:
+		weight = 1
+	case stolenShare > pauseStolenShare && t.sumWeights()-weight >= minSum:
 		weight, t.lowStealDuration = 0, 0
 	case weight == 0 && stolenShare >= resumeStolenShare:
 		t.lowStealDuration = 0
@@ -82,4 +85,13 @@ func (t *Table) sumWeights() (sum float64) {
 		sum += weight
 	}
 	return sum
+}
+
+func countPaused(weights []float64) (count int) {
+	for _, weight := range weights {
+		if weight == 0 {
+			count++
+		}
+	}
+	return count
 }

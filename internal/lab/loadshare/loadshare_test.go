@@ -65,3 +65,27 @@ func TestMostGeneratorsContinueIfAllHostsAreBusy(t *testing.T) {
 		}
 	}
 }
+
+func TestGeneratorsThatPauseInTheSameIntervalResumeTheLoad(t *testing.T) {
+	for count, expectedPausedCount := range map[int]int{3: 1, 10: 4, 48: 19} {
+		tables, weights := newGenerators(count), make([]float64, count)
+		for second := range 10 {
+			for index, table := range tables {
+				weights[index] = table.RecordSteal(0.3, time.Second)
+			}
+			pausedCount, sum := 0, 0.0
+			for _, table := range tables {
+				for index, weight := range weights {
+					table.SetWeight(index, weight)
+				}
+				share := table.GetOwnShare()
+				if sum += share; share == 0 {
+					pausedCount++
+				}
+			}
+			if second > 0 && (pausedCount != expectedPausedCount || math.Abs(sum-1) > 1e-9) {
+				t.Fatalf("in second %d, %d of %d generators are paused and the shares add up to %v, expected %d and 1", second, pausedCount, count, sum, expectedPausedCount)
+			}
+		}
+	}
+}
