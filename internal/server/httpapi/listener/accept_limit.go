@@ -35,8 +35,9 @@ func newAcceptLimit(socket syscall.RawConn, table *ConnectionTable, hasTLS bool)
 // waitForPermit precedes each accept.
 func (limit *acceptLimit) waitForPermit() {
 	for !limit.table.shedder.TryTakeConnectionPermit(time.Now()) {
-		wasShort := limit.restoreTimer.Reset(shortBacklogDuration)
-		if setBacklog(limit.socket, shortBacklog); !wasShort {
+		// In the other order, the timer could fire between the two calls, and the backlog would stay short.
+		setBacklog(limit.socket, shortBacklog)
+		if wasShort := limit.restoreTimer.Reset(shortBacklogDuration); !wasShort {
 			// The queued connections would be accepted after their timeouts.
 			for count := 0; count < maxQueuedCount && limit.refuseNextConnection(); count++ {
 			}
