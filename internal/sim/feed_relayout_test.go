@@ -16,7 +16,7 @@ import (
 func startFeedWithHistory(t *testing.T) (*fixture, *sim.Consumer, wire.Segment) {
 	config := newFeedConfig()
 	config.NodeCount, config.Settings.IsRelocationPaused = 40, false
-	config.Tuning.GroupSize = 7
+	config.Tuning.GroupSize, config.Tuning.DeletionDelay = 7, time.Millisecond
 	f := startFixture(t, config)
 	consumer := f.startConsumer()
 	f.supersedeValues()
@@ -77,12 +77,13 @@ func TestRelayoutWaitsForABlockedSegmentAndMovesTheOthers(t *testing.T) {
 	f.restartAll()
 	isComplete := f.startRelayout()
 	f.pollUntil("the rotation", func() bool { return f.getDescriptor().Order.RelayoutEpoch != 0 })
+	// A later leader could be a holder of the segment, and would need no get.
+	f.freezeLayout()
 	f.pollUntil("the other objects", func() bool { return f.getStatus().PendingRelocationCount == 1 })
 	f.RunFor(10 * time.Second)
 	f.require(!isComplete(), "the relayout is complete, although a segment has not moved")
 	f.removeRules(gets)
 	f.pollUntil("the relayout", isComplete)
-	f.freezeLayout()
 	f.requireMirror(consumer)
 }
 
@@ -100,4 +101,30 @@ func TestRelayoutDoesNotWaitForLostObjectsOfTheFeed(t *testing.T) {
 	f.pollUntil("the relayout", f.startRelayout())
 	f.freezeLayout()
 	f.requireExpiry(consumer, api.ErrChangeLost)
+}
+
+func TestSegmentThatMovesDuringAReadExpiresNoCursor(t *testing.T) {
+	f, consumer, segment := startFeedWithHistory(t)
+	gets := dropMessages(f, func(_ message, request *wire.GetRequest) bool { return request.Digest == segment.Object.Digest })
+	f.restartAll()
+	f.startRelayout()
+	f.pollUntil("the rotation", func() bool { return f.getDescriptor().Order.RelayoutEpoch != 0 })
+	f.freezeLayout()
+	f.pollUntil("the other objects", func() bool { return f.getStatus().PendingRelocationCount == 1 })
+	reader := excludeNodes(f.getNonMembers(), segment.Object.Holders.GetNodes()...)[0]
+	readerGets := dropMessages(f, func(sent message, request *wire.GetRequest) bool {
+		return sent.from == reader && request.Digest == segment.Object.Digest
+	})
+	f.removeRules(gets)
+	hasEnded := false
+	consumer.StartRead(reader, func(bool, error) { hasEnded = true })
+	f.waitForMessage("the reader's get", readerGets)
+	f.pollUntil("the deletion of the old segment", func() bool {
+		return !slices.ContainsFunc(slices.Collect(maps.Keys(f.listCopies())), func(key string) bool { return strings.HasSuffix(key, string(segment.Object.Seed[:])) })
+	})
+	f.require(!hasEnded, "the read ended before the deletion")
+	f.removeRules(readerGets)
+	f.waitUntil("the read", func() bool { return hasEnded })
+	f.require(len(consumer.Expiries) == 0, "the cursor expired: %v", consumer.Expiries)
+	f.requireMirror(consumer)
 }

@@ -16,6 +16,8 @@ const (
 	// One update inspects maxCountedSegments, and copies copyParallelism values at a time.
 	maxCountedSegments = 8
 	copyParallelism    = 16
+	// An update takes no further segment after maxCopiedValues, because the leader of the next epoch would copy them again.
+	maxCopiedValues = 512
 	// After maxGetFailures in one update, the remaining values keep their references.
 	maxGetFailures = copyParallelism
 )
@@ -50,8 +52,12 @@ func (m *mover) schedule(state *index.State) {
 	if now < m.nextPlanAt[shard] {
 		return
 	}
-	goal := m.getMoveGoal(state)
-	segments := state.GetChangeLog().ListSegmentsToMove(goal, m.lastSequences[shard], maxCountedSegments)
+	// A removal goes first, because each further relayout selects the oldest segments again.
+	goal, log := m.getMoveGoal(state), state.GetChangeLog()
+	segments := log.ListSegmentsToMove(index.MoveGoal{Holders: goal.Holders}, 0, maxCountedSegments)
+	if len(segments) == 0 {
+		segments = log.ListSegmentsToMove(goal, m.lastSequences[shard], maxCountedSegments)
+	}
 	if m.nextPlanAt[shard] = now + failureBackoff; len(segments) == 0 {
 		m.lastSequences[shard] = 0
 		return
@@ -59,8 +65,7 @@ func (m *mover) schedule(state *index.State) {
 	m.nextPlanAt[shard] = math.MaxInt64
 	move := &move{update: m.newUpdate(state), goal: goal}
 	rpc.RunParallel(len(segments), 1, func(index int, done func(error)) {
-		// Each copied segment is committed at once, because the leader of the next epoch would copy it again.
-		if move.needsSegment || move.getFailureCount >= maxGetFailures {
+		if move.copiedCount >= maxCopiedValues || move.getFailureCount >= maxGetFailures {
 			done(nil)
 			return
 		}
@@ -75,12 +80,12 @@ func (m *mover) schedule(state *index.State) {
 	})
 }
 
-// move is the update that counts some segments, and replaces one that has objects which goal selects.
+// move is the update that counts some segments, and replaces those that have objects which goal selects.
 type move struct {
 	*update
-	goal            index.MoveGoal
-	getFailureCount int
-	// needsSegment means that a segment is selected or has new references, and so needs a new object.
+	goal                         index.MoveGoal
+	copiedCount, getFailureCount int
+	// needsSegment means that the current segment is selected or has new references, and so needs a new object.
 	needsSegment bool
 }
 
@@ -142,6 +147,7 @@ func (m *move) moveValue(value *wire.Reference, done func(error)) {
 			m.putObject(data, true, func(reference *wire.Reference, err error) {
 				if err == nil {
 					*value, m.needsSegment = *reference, true
+					m.copiedCount++
 					m.objects.DeleteSuperseded(m.shard, reference)
 				}
 				done(err)

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -79,6 +80,8 @@ type shardRead struct {
 	// requestedAt is the cluster time before the barrier, or zero if this node does not know it.
 	requestedAt wire.Timestamp
 	reply       *wire.ChangesReply
+	// lossReply, unless nil, is the reply of an earlier read that has found the next change lost.
+	lossReply *wire.ChangesReply
 	// err is why the read ended early. The consumer gets it only if the cursor has not moved.
 	err  error
 	done func(api.ShardChanges)
@@ -152,9 +155,19 @@ func (r *shardRead) handleReply() {
 		r.fail(err)
 	} else if r.reply.IsRestoring && (isNew || r.cursor.IsScanning) {
 		r.fail(api.ErrRestoring)
+	} else if r.lossReply != nil && getFirstSeed(r.lossReply) == getFirstSeed(r.reply) {
+		r.fail(api.ErrChangeLost)
 	} else {
 		r.loadSegments(r.reply.Segments)
 	}
+}
+
+// getFirstSeed identifies the first segment of reply, or is zero if it has only changes of the tail.
+func getFirstSeed(reply *wire.ChangesReply) (seed wire.Seed) {
+	if len(reply.Segments) > 0 {
+		seed = reply.Segments[0].Object.Seed
+	}
+	return seed
 }
 
 func (r *shardRead) loadSegments(segments []wire.Segment) {
@@ -283,6 +296,10 @@ func (r *shardRead) getValues() {
 func (r *shardRead) confirmChanges() {
 	hasMoved := len(r.items) > 0 || r.cursor.Position != r.start.Position
 	switch {
+	case errors.Is(r.err, api.ErrChangeLost) && !hasMoved:
+		// The mover may have replaced the segment since the reply, and an expiry makes a mirror start again.
+		repeated := &shardRead{requestContext: r.requestContext, start: r.start, cursor: r.start, remainingSize: r.shardSize, lossReply: r.reply, done: r.done}
+		repeated.requestChanges(false)
 	case r.err != nil && !hasMoved:
 		r.fail(r.err)
 	case hasMoved && r.directory.HasCriticalZone(r.start.Shard):
