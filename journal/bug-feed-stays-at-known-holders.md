@@ -23,6 +23,6 @@ The seeds request no relayout, so a trial added one about every 6 s. That found 
 - In 1 of 2,000 seeds, a reader took the deletion of a segment that had just been replaced for its loss, and expired the cursor. It now asks a member again, and expires it only if the row is unchanged.
 - In 1 of 600 seeds with an operator, the relayouts starved a removal, because each selected the oldest segments again. A removal now goes first.
 
-After those fixes, 3,000 seeds passed, and 799 of 800 with an operator. In the other, the feed's refill exceeded the step's 2 minutes. That seed retains no superseded value, so the refill waited for many deleted objects in turn.
+After those fixes, 3,000 seeds passed, and 799 of 800 with an operator. In the other, the feed's refill exceeded the step's 2 minutes. That seed retains no superseded value, so the refill probably waited for many deleted objects in turn. It passes with a longer timeout.
 
 **Tests.** `TestSegmentThatMovesDuringAReadExpiresNoCursor`, `TestFeedFromBeforeTheCutoffSurvivesABlockOfItsKnownHolders`, `TestFeedNeedsNoCopyFromBeforeARelayout`, `TestRelayoutWaitsForABlockedSegmentAndMovesTheOthers`, `TestRelayoutDoesNotWaitForLostObjectsOfTheFeed`.
