@@ -63,7 +63,7 @@ The test's limit of 4 thus failed on both seeds before, and still fails for `flo
 ## Real processes
 
 On the seed of the trace, `d1ecc41e` had an A3 of 2.45 instead of 2.98, and no read missed. The host took 22% of the time at that attack's onset, and the warm p99.9 was 1,507 ms, so its other figures do not compare.
-[The table of targets](speed-targets.md) has the later runs.
+A later run with the whole attack of 120 s, on seed 201 and with 3% of steal, had an A3 of 2.41, a warm p99.9 of 229 ms, 6.54 datagrams a read and no miss.
 
 ## The median read
 

@@ -16,7 +16,7 @@ The floors of CPU time come from bare programs on one core: 8 µs for an HTTP re
 | The same: a warm p99.9 of 120 ms in the worst 5 s | **Missed:** 226 ms | 91 ms in the model, with the fastest hedges | A client whose first two nodes are blocked waits for its third attempt. [Earlier attempts](hedge-storms.md#the-price) collapse a cluster that is half busy. | [The clients' schedules](hedge-storms.md); [four rules of the nodes](datagrams.md#hedges), which gained nothing |
 | The same: a cold p99.9 of 300 ms | Met: 208 ms | 171 ms in the model | | [Racing connections](connection-race.md) |
 | The same: a median write of 60 ms | Met: 57 ms | About 5 ms, for six hops and a sync | The rest is the wait for a batch, which saves syncs. | [Smaller batches](write-cost.md#a-write-in-a-large-group) |
-| The same: A3 no worse than 2.5 | Met in one run: 2.45. It had been 3.1. | 1 | [Members of two groups](load-ratio.md#the-trace) | [Fewer slots for them](load-ratio.md#options) |
+| The same: A3 no worse than 2.5 | Met: [2.45 and 2.41](load-ratio.md#real-processes) in two runs. It had been 3.1. | 1 | [Members of two groups](load-ratio.md#the-trace) | [Fewer slots for them](load-ratio.md#options) |
 | The same: no read misses | Met. [Other scenarios](../docs/performance.md#present-misses) have misses. | | | |
 | 3 nodes: 1.5 times the writes a CPU-second | **Missed, and worse:** [0.84](large-machines.md#results), or 345 µs. It was 1.26 with 2 processors, before the change feed. | 35 µs, without table files | [Flat](large-machines.md#profiles): the protocol 28%, memory management 21%, storage 17%. A value log outside Pebble would save at most 11%. | [Six changes](write-cost.md#three-nodes-at-saturation) |
 | Reads over HTTP/2 gain too | **Missed:** 1.3, or 80 µs against 23 for HTTP/1.1 | 32 µs with net/http | [Our handler has 17%](large-machines.md#what-remains). Only an HTTP/2 server of our own would be much cheaper. | [One packet for a response](request-overhead.md#each-change-alone) |
