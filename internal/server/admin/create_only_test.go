@@ -2,9 +2,11 @@ package admin
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -41,8 +43,12 @@ func TestCreateOnlyTokenIsConfirmedByEveryShard(t *testing.T) {
 			t.Fatalf("an ordinary token raised %d floors with the error %v, expected neither", len(backend.floors), err)
 		}
 		request.Tokens[0].IsCreateOnly = true
-		if _, err := service.CreateTokens(t.Context(), rootToken, request); !errors.Is(err, floorErr) {
-			t.Errorf("CreateTokens returned %v, expected %v", err, floorErr)
+		_, err := service.CreateTokens(t.Context(), rootToken, request)
+		// Only the detail of a Problem reaches the administrator.
+		problem, _ := errors.AsType[*publicapi.Problem](err)
+		isReported := errors.Is(err, publicapi.ErrUnavailable) && strings.Contains(problem.Detail, "is stored")
+		if floorErr == nil && err != nil || floorErr != nil && !isReported {
+			t.Errorf("CreateTokens returned %v after the floor's error %v", err, floorErr)
 		}
 		if len(backend.floors) != 2 || <-backend.floors != committedVersion {
 			t.Errorf("expected the floor %d in both shards", committedVersion)

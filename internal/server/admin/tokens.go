@@ -279,7 +279,7 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 // A node with an older catalog would not refuse that deletion.
 func (s *Service) protectCoveredKeys(ctx context.Context, version wire.Version, tokens []wire.Token) error {
 	if slices.ContainsFunc(tokens, func(token wire.Token) bool { return token.IsCreateOnly }) && s.raiseCatalogFloors(ctx, version) > 0 {
-		return fmt.Errorf("a shard has not confirmed the new create-only token: %w", api.ErrUnavailable)
+		return publicapi.ErrUnavailable.WithDetail(`a shard has not confirmed a create-only token. It is stored, and prevents deletions until it is revoked: see "token list"`)
 	}
 	return nil
 }
