@@ -2,7 +2,7 @@
 
 Each `bug-*.md` file describes one bug. The other files record design decisions and measurements. [Replaced tests](replaced-tests.md) has the independent check of each changed test.
 
-Recorded histories cover [watches, the feed and the upgrade under faults](independent-check-11.md), and [restores, resets, imports and offboarding in pairs](independent-check-12.md). [Another check](independent-check-13.md) covers earlier releases, rolling upgrades, archives, successors and tokens.
+Recorded histories cover [watches, the feed and the upgrade under faults](independent-check-11.md), and [restores, resets, imports and offboarding in pairs](independent-check-12.md). [Another check](independent-check-13.md) covers earlier releases, rolling upgrades, archives, successors and tokens. [A review](independent-check-15.md) covers the recovery from current members, the handover of load and the listener's newest limits.
 
 [Where the time goes](where-the-time-goes.md) divides the time of machines and reads at the full size, and [the handover of load](load-handover.md) keeps its generators on schedule.
 

@@ -389,3 +389,22 @@ A verdict that names no run comes from reading. An asterisk marks a change that 
 | `stallWatch` starts one event that exceeds the buffers, instead of waiting 200 ms for them to fill | No assertion changed. `TestSlowFollowerGetsTheNewestStatesBeforeAProof` fails if a proof overtakes a change, and the tests pass 10 of 10 runs. |
 | `TestBatchWaitsForTheCopiesOfManyLostDrainingNodes` | Its old approval was [a bug](bug-batch-stops-last-copies.md), and a new test requires the refusal. One lost node still passes only if the counts are skipped, and 30 are refused only for their share. |
 | `TestHotShardWithAFullState`* | One seed at 4,096 nodes is an expected failure, with a known issue. No limit changed. |
+
+# Review of the tests that changed after 46657d86
+
+This covers every changed test and scenario up to d0c69188, and its author wrote none of those changes. A verdict that names no run comes from reading. **No test became weaker.**
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `TestStreamOfAnotherClientPassesAFloodOfStreams` uses sockets instead of the queue | Stricter | It was an expected failure. Without the turns it fails with both servers (run). |
+| `TestCreateOnlyTokenCannotReviveADeletedKey` | Stricter | It was an expected failure. It now spans a restore, a restart and the revocation. |
+| `TestFeedFromBeforeTheCutoffSurvivesABlockOfItsKnownHolders` | Stricter | It was an expected failure. It has the same block, one more write, and requires changes. |
+| `TestUndoAcrossGapKeepsUnseenChanges` starts 1 s before the archive instead of an hour | Stricter | It needs the initial gap there too, and has one more key. |
+| `TestWatchCommandPrintsLinesAndErrors` passes a timeout of 2 s instead of 1 | As strict | That timeout is an input that must expire. The message must now name the URL. |
+| `TestTokenCannotExceedItsIssuer` uses a literal prefix | As strict | The former input gets the separator, and so equals the issuer's prefix. A new test requires that. |
+| `TestTokenRecordHasEveryField` exempts `HasLimitedCreator` | Changed design | The field only withholds a new token's first burst, so a successor does not need it. |
+| `TestLaterRelayoutsDoNotStarveAnOffboarding` no longer expects the feed's exception | Changed design | The feed now moves. |
+| The simulator's front end drops SYNs without a permit | Changed design | It calls the product's shedder, and no limit or seed changed. It has no accept queue, so it omits the 503s at the onset. |
+| `TestOneCommandOnEachMachineGivesTheVerdict` has three generators | As strict | Two other tests keep a single one. |
+| `final_read` of 60 s instead of 50 in `full-scale.yaml` | As strict | It is no promise's deadline, and the same keys are read. |
+| `t.Parallel` in the long simulations, the slots' tests, the links' test, a lock in `TestErrorsOfALostShardCloseNoConnection` | As strict, or stricter | No seed or limit changed. |
