@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"fmt"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"time"
@@ -17,6 +18,8 @@ const (
 	collectionLeadTime = 2 * time.Second
 	// minMemoryLimit applies when the page cache has left little memory free.
 	minMemoryLimit = 4 << 30
+	// maxReserveSize is what the reads of 10 s allocate at 50,000 a second.
+	maxReserveSize = 8 << 30
 )
 
 // collectBetweenBursts replaces the automatic garbage collections by one before each burst, until ctx ends. In a burst, a collection
@@ -30,11 +33,25 @@ func (r *runner) collectBetweenBursts(ctx context.Context, attackStart time.Time
 	freeSize := int64(system.Freeram) * int64(system.Unit)
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(max(freeSize/2, minMemoryLimit)))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	for _, burst := range r.Scenario.Workload.Bursts {
+	bursts, reserve := r.Scenario.Workload.Bursts, allocateResidentMemory(min(freeSize/4, maxReserveSize))
+	for index, burst := range bursts {
+		if index == len(bursts)-1 {
+			// The next collection leaves its pages to the last burst, whose page faults would otherwise delay the reads.
+			runtime.KeepAlive(reserve)
+			reserve = nil
+		}
 		if timing.SleepUntil(ctx, attackStart.Add(burst.Start-collectionLeadTime)) {
 			runtime.GC()
 		}
 	}
 	<-ctx.Done()
 	return nil
+}
+
+func allocateResidentMemory(size int64) []byte {
+	memory := make([]byte, size)
+	for offset := 0; offset < len(memory); offset += os.Getpagesize() {
+		memory[offset] = 1
+	}
+	return memory
 }
