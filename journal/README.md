@@ -10,6 +10,8 @@ Recorded histories cover [watches, the feed and the upgrade under faults](indepe
 
 [The retry storm](retry-storm.md) shows what made slow nodes send more packets, and what each remedy gains.
 
+[The first seconds of an overload](overload-onset.md) divides the processors' time at twice and ten times the capacity.
+
 [Clients in a congestion](clients-in-a-congestion.md) explains why warm readers missed more reads than cold ones.
 
 [The change feed](change-feed.md) compares the ways to keep superseded values, and measures what a write pays.
@@ -173,7 +175,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB56 | fixed | [down-hosts-fill-send-buffer](bug-down-hosts-fill-send-buffer.md) |
 | KB57 | fixed | [ok-to-stop-is-no-lock](bug-ok-to-stop-is-no-lock.md) |
 | KB58 | shown not to occur | [immediate-503-around-restarts](bug-immediate-503-around-restarts.md) |
-| KB59 | open: A9 failed in one of three valid runs on 32 nodes | [overload-collapse](bug-overload-collapse.md) |
+| KB59 | open: A9 failed in one of three valid runs on 64 nodes | [overload-collapse](bug-overload-collapse.md) |
 | KB60 | open: no miss on 24 nodes, and no valid run on 256 | [overload-collapse](bug-overload-collapse.md) |
 | KB61 | open, with fewer misses | [overload-collapse](bug-overload-collapse.md) |
 | KB62 | write results and budgets: fixed; unflushed records and stream buffers: open | [write-results-exceed-memory](bug-write-results-exceed-memory.md), [memory-budgets-exceed-limit](bug-memory-budgets-exceed-limit.md), [shard-state-ignores-memory-limit](bug-shard-state-ignores-memory-limit.md) |

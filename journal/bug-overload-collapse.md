@@ -45,9 +45,8 @@ No seed without a miss had one afterwards, at 53 to 77%. On real nodes, 8 surges
 
 ## Open
 
-- One of the three valid runs of the final code missed A9, at 68%. Its cause is not established.
-- [Clients now throttle themselves](client-throttle.md), also after a refused TLS handshake. At ten times the capacity, goodput still falls to almost nothing for the first seconds, and sometimes for all ten.
-  One generator cannot deliver that burst, so A7 after it has no valid run (KB104).
+- [Clients now throttle themselves](client-throttle.md), and [nodes report an overload sooner and limit new connections](overload-onset.md). One of three valid runs with keep-alive still missed A9, at 43%, in the third and fourth second.
+- At ten times the capacity, the worst 2 s had 3 to 30% of it. One generator cannot deliver that burst with keep-alive, so A7 after it is shown only with handshakes (KB104).
 - An attack on a network that is over half busy still causes misses.
 
 **Tests.** `TestAttackOnABusyNetworkCausesNoHedgeStorm` is an expected failure: up to 38% of its reads miss, against 84 and 88%. The `overload-2x` case of `TestPolicyMatrix` has its earlier, stricter limits again.

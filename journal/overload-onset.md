@@ -91,4 +91,36 @@ At 2,000 packets a second, no variant that was kept missed over 3 reads.
 - **A constant target of 700 ms** was better at ten times in some runs and worse in others. [A flood needs the falling one.](retry-storm.md#the-read-limit)
 - **A permit for each refused TLS handshake** bounds that work too, but lowered the goodput at twice the capacity by up to a third, in single runs.
 
-On this machine, the last core handles the disk's interrupts, which took 14% of two cores. `cluster.cores` takes the last ones, so the runs exclude it with `taskset`.
+## Result
+
+`overload.yaml` ran with the old and the new nodes alternately, on seeds 1 to 3 and an idle machine with 32 cores. The old runs ended after 10 s at twice the capacity. **All six are valid,** and none had a safety violation or a miss in the surge.
+
+    taskset -c 0-29 shiftkv-lab run scenarios/overload.yaml --seed 1
+
+| Nodes | Capacity | A9 | Ten times: worst 2 s; mean of 10 s | Delivered | A7 |
+|---|---|---|---|---|---|
+| Old | 5,327 | **14%** | | | |
+| New | 5,325 | **43%** | 3%; 22% | 4.3 times | 7 s |
+| Old | 3,728 | 85% | | | |
+| New | 3,733 | 125% | 12%; 46% | 6.8 times | 4 s |
+| Old | 7,364 | **19%** | | | |
+| New | 3,766 | 88% | 30%; 56% | 7.2 times | 4 s |
+
+On a busy machine, two runs of the new nodes were invalid, with lags of 621 and 766 ms. They had capacities of 4,988 and 5,231, 85 and 18% for A9, and 19% at ten times. One of the old nodes had 2,681, 46% and 1%.
+`overload-handshakes.yaml` passed in its one run there, which was valid: a capacity of 917, 130% for A9, 127% at ten times, and 9 s for A7.
+`insider` and `insider-slow-machines` on 64 nodes, and `flood-handshakes` on 32, missed no read in one valid run each.
+
+Two changes concern the measurement. The last core of these machines handles the disk's interrupts, which took 14% of two cores, so `taskset` excludes it.
+And the generator fell behind once its heap grew, from the fifth second at ten times, so it now reserves resident memory for that burst. Its gain alone was not measured, and the second invalid run had it.
+
+## What stands in the way
+
+**A9 is still missed when the measured capacity is high, and so is a quarter of the capacity at ten times.** The search stops where hedges first tip the cluster, which varied by a factor of two.
+The attempts at the onset grow with it, and the processors do not. From the fifth to the tenth second, the failed valid run too had at least 87% of the capacity.
+
+- The report needs 1.2 s, and an earlier one is false for a slow cluster. Until then a read makes up to 4 attempts, and the nodes need about 3 s to work those off.
+- A refusal with its connection costs about 120 µs, where the gate's ideal assumes a bare refusal of under 10. A connection that bypassed Go's poller would save about 40% of its 90 µs, by the profile. That was not built.
+- Refusals on open connections have no bound like the permits, so goodput still depends on the clients' throttle.
+- At ten times, 20,000 descriptors prevent up to 305,000 attempts of one generator. That burst needs several.
+
+The two tests of a network that is over half full are still expected failures. In `busy-network`, the pauses alone cause the collapse, before any node is blocked, and a third of the packets are dropped.
