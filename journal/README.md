@@ -198,7 +198,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB79 | the alerts: fixed; Grafana, `LimitNOFILE` and the neighbor table: not verified | [alerts-miss-faults](bug-alerts-miss-faults.md) |
 | KB80 | open; probably an overload of the machine | [untraced-read-misses](bug-untraced-read-misses.md) |
 | KB81 | open; those scenarios were not repeated | [untraced-read-misses](bug-untraced-read-misses.md) |
-| KB82 | open: the run failed; stated in docs/performance.md | [full-scale](full-scale.md) |
+| KB82 | fixed: one valid run has passed | [full-scale](full-scale.md) |
 | KB83 | fixed, with one real run of `probing` | [member-inherits-slots](bug-member-inherits-slots.md) |
 | KB84 | open (argued; no option built) | [blocked-placement-never-moves](bug-blocked-placement-never-moves.md) |
 | KB85 | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |

@@ -1,7 +1,7 @@
 # The full-scale runs
 
-**The target is not met.** [The latest run](#the-full-size-at-9634a063-failed-and-invalid) collapsed. In the second attempt, 4,096 nodes held the rates for ten minutes with 409 blocked, and gave no wrong answer. They missed A1, A3,
-A6 and the memory limit, and a flood saturated the machines. [first-release-figures.md](first-release-figures.md#scale) has the figures.
+**`4c344824` [passed `full-scale.yaml` in a valid run](#the-full-size-at-4c344824-passed).** That is one run. All earlier ones on 4,096 nodes failed or were invalid, and this file has them in order.
+[first-release-figures.md](first-release-figures.md#scale) has the figures of the second attempt.
 
 ## First attempt: collapse before the attack
 
@@ -238,3 +238,28 @@ One machine holds 256 nodes at the normal rates, so it cannot answer these:
 - **All 10 misses were in the block's first 5 s,** while a tenth of the machines with nodes lost a third or more of their time. In six, the client's retry budget withheld attempts after a slow or declined hedge, for up to 1.4 s. An app reads four times as often here, so it has more concurrent reads to pay for.
   One had 13 attempts, which were silent or refused. In the other three, attempts at six or more nodes were unanswered around 94 s, when 8,209 attempts in one second waited for barriers. I did not find which shard that was, or why.
 - I left the budget unchanged. It is part of what ended [the storm](retry-storm.md), and no second full-size run could have checked a change.
+
+### The full size, at `4c344824`: passed
+
+`full-scale.yaml`, seed 703, on 196 six-core machines, with 42 five-core generators and 18 four-core flood senders, and an MTU of 1,500. It used 597 core-hours.
+The hosts took 2.6% of the median machine, and the worst generator lagged by 18 ms, so the run is valid. No gate was changed. Since the last full-length run, the scenario's final read has 60 s instead of 50, and four nodes write a CPU profile.
+
+| | Result | Gate |
+|---|---|---|
+| Safety violations | 0 in 115.2 million operations | 0 |
+| A1 | 0 of 60.6 million reads missed. The slowest took 1,688 ms. | 0 |
+| Reads of older and absent keys, which have no gate until they are relocated | 1 of 43.0 million missed | |
+| Read: median; p99; warm p99.9 in the worst 5 s | 43.5; 210; 860 ms | The last has a goal of 100 ms |
+| A3 | 2.79. It was 8.9 in the worst second, 5.7 for CPU time and 15.9 for bytes. | 4 |
+| A4; median write | 0 of 2.8 million missed; 105 ms | 1% |
+| A5; A6; A7; A8 | 1.03; 179 KB/s; 2.0 s; 1.34 | 1.5; 300; 10; 1.5 |
+| Memory | 249.7 MiB | 256 |
+| A read under attack | 3.2 peer read requests, 13.4 datagrams, 7.6 KB, 1,834 µs | |
+
+- **The load was complete.** Generators [paused](load-handover.md) for 5% of the attack, at most 6 of 42 at once. The attack phase had 151,560 reads/s with the sweep, and no 5 s had under 149,100. The sweep read 928,182 of its million keys.
+- A quarter of the flooded nodes received at least 875 of the specified 915 requests a second. Half of them lose 40 to 90% of their packets, so the mean was 507. Of 71 million flood requests, 54 million were refused.
+- **The one miss** was of a key from before the cutoff, in the block's first second. Three coordinators each gave an explicit error after 1.5 s. The attacker had blocked all copies of 1,004 keys, but I did not confirm that this was one.
+- The machines' logs show one refill, in 4,881 restarts with intact disks. Its cause was a late commit of an earlier process's copies.
+- S3 and S5 were not exercised: the scenario has no power loss, and no write had an unknown outcome. Nor was A2, because the run is shorter than the relocation period.
+- The write buffers started empty, and the writes follow Zipf's law, so the run does not refute [the calculated A6 with full buffers](maintenance-bytes.md#states-at-the-busiest-node).
+- **The hosts were quiet.** Twenty minutes earlier they took 10.6%, and the run at four times the rates missed 10 reads. The result does not show that the full size passes on such hosts.

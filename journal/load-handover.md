@@ -45,3 +45,5 @@ Those with the highest indexes now resume at once. The runs below preceded that 
 **The second run was invalid too,** on much busier hosts. It resumed a generator only after 10 s under 12%, so 14 to 20 were paused at all times, near the limit of 19. At least five of the eight late generators then had to continue at 35 to 57% of steal.
 On the steal of that run's other machines, the shorter wait pauses about a fifth fewer (calculated). Two generators went from under 25% to a stall within one step, and one was late at low steal, which is untraced.
 The measurement before the run did not tell the two hours apart: its median was 3.4 and 4.6%.
+
+With the shorter wait, [the full size](full-scale.md#the-full-size-at-4c344824-passed) was valid, at 2.6% of steal: its worst lag was 18 ms. The first run above had the same steal and was invalid. There is no run of the same hour without the handover.

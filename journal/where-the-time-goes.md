@@ -9,3 +9,49 @@
 - The coordinator divides it among [the causes of its waits](slow-reads.md). Replies normally carry only waits of 50 ms or more, so a typical barrier counted as transit.
   In the harness they carry every wait from 1 ms on, which adds 22 bytes to most replies. Each wait is rounded down to milliseconds.
   Counters at the members were the alternative, but a relay merges requests, so they cannot be added up for one read.
+
+## The full size
+
+This is [the valid run of `4c344824`](full-scale.md#the-full-size-at-4c344824-passed): 4,096 nodes on 196 six-core virtual machines, 200 million keys, 150,000 reads/s and 5,000 writes/s, with 10% blocked and then flooded.
+The main job is a single read, so its rows come first. The machines' network is a tunnel in user space, and their processors differ by up to a factor of 2.5 on the same work.
+
+| Part | Time | Limit | Half; 90%; last | Where the time went | Why the last were last |
+|---|---|---|---|---|---|
+| **A read under attack** | Mean 55 ms | **7 ms** on the idle network, and 31 ms on the loaded one | Typical 43.5 ms; slowest 1% from 210 ms; slowest answer under 2 s | **Waiting.** Of 51 ms at the coordinator: the barrier 21.5, transit 11.8, silent peers 7.2, value and page fetches 7.0, relay batches 1.8, its own queue 0.8, disks under 0.1. All nodes together compute for 1.8 ms a read, writes included. | **A fault.** The 0.8% over 256 ms waited 214 of their 347 ms for a silent member or relay. Before the attack, 0.03% were that slow. A slow machine matters little: the worst tenth by steal had 1.1% of such reads, and the others 0.7%. |
+| A write | Median 105 ms | About 11 ms idle, and 45 loaded, for five round trips and a sync | Slowest 1% from 436 ms; slowest 1,925 ms | Not divided | Not measured |
+| The machines with nodes, during the attack | 600 s, fixed | | | Nodes 25%. Sending and receiving outside them 24%: the kernel's interrupts and the tunnel. Disk wait 1%, steal 4%, **idle 46%**. User time was 18%, and system time and interrupts 31%. | |
+| Creating the data, which only the harness does | 294 s | 108 s: the fastest machine's CPU time on six cores | 155; 177; 294 s | Computing 91%, disk wait 2%, steal 1%, idle 6% | **Slower machines.** The last needed 1,586 CPU-seconds, and the median one 845. Two of the last five also lost 17 to 18% to their host. |
+| Starting 4,096 nodes | 17.6 s | 9 s: the measured CPU time on six cores | 17.1; 17.4; 17.6 s | Computing 22%, kernel 31%, disk wait 2%, steal 6%, idle 39% | **Waiting for others.** A node is ready once 32 random shards have rotated, so nearly all wait for the last shard. |
+| The final read | 14.6 s | 6.3 s: the generators' measured CPU time on their cores | 13.0; 13.3; 14.6 s | At the generators: computing 15%, kernel 33%, steal 2%, waiting for answers 50% | Slower machines: 7% of steal |
+
+**The limit of a read** counts the round trips that must follow each other: to the node, to a member, the barrier with the page's fetch beside it, and a value's fetch for about half of the reads. That is 3.5.
+An idle round trip takes 2 ms. Under this load, pings between the machines with nodes took 8.8 ms on average. So a read takes 1.8 times the limit of the loaded network, and 8 times that of the idle one.
+The limit of a write counts the round trips to the node, the holders, a member, the leader and its majority, and a sync of 1 ms.
+
+The coordinator's table in that report, in mean milliseconds:
+
+| Latency from | Share of reads | Latency | Barrier | Transit | Silent member | Silent relay | Value | Page | Relay batch | Queue |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0 | 4.4% | 13.2 | 5.5 | 4.8 | 0 | 0 | 1.3 | 0.9 | 0 | 0.1 |
+| 16 | 28.2% | 24.9 | 12.8 | 6.7 | 0 | 0 | 2.3 | 1.8 | 0.6 | 0.2 |
+| 32 | 49.6% | 44.3 | 23.9 | 10.4 | 0 | 0 | 3.9 | 3.1 | 1.9 | 0.4 |
+| 64 | 12.5% | 86.1 | 32.4 | 24.4 | 9.7 | 0.2 | 7.4 | 6.1 | 3.6 | 1.1 |
+| 128 | 4.6% | 171 | 32.0 | 26.8 | 65.6 | 26.9 | 6.6 | 5.5 | 4.4 | 1.6 |
+| 256 | 0.71% | 328 | 35.4 | 36.0 | 87.3 | 113 | 5.0 | 4.3 | 6.9 | 37.3 |
+| 512 | 0.044% | 621 | 39.0 | 77.3 | 213 | 212 | 6.6 | 5.7 | 5.3 | 56.8 |
+| 1,024 | 0.0015% | 1,286 | 34.0 | 214 | 474 | 306 | 5.3 | 30.8 | 3.1 | 201 |
+
+## Beyond the brief
+
+[With four times the rates](full-scale.md#four-times-the-rates) on 1,024 nodes, the mean read took 82 ms at its coordinator: the barrier 28.5, transit 24.8, fetches 13.7 and silent peers 10.5. The machines were 41% idle, and a read cost 1,028 µs and 9.1 datagrams.
+So more load makes a read cheaper, and the queues of the network grow first. The limits that broke were A6, and on busy hosts the clients' retry budget at the block's onset.
+
+## What stands in the way
+
+The machines mostly wait, so the gain is in coordination. I changed nothing after this run, because its design has passed, and the clusters' budget would not have covered a second one.
+
+| Wait | What would shorten it | What stands in the way, and its measurement |
+|---|---|---|
+| The barrier, 21.5 ms, of which about 9 are its round trip | Shorter intervals between barriers | Barriers are 2.0 of a read's 13.4 datagrams. Half the interval would save about 6 ms and add up to 2 datagrams (calculated). At about 19.5 datagrams a read, [the same machines collapsed](full-scale.md#the-full-size-at-9634a063-failed-and-invalid). A lease would remove the wait, but safety must not depend on clocks. |
+| Transit and fetches, 18.8 ms | Fewer packets | The load raises a round trip from 2 to 8.8 ms, and as much CPU time goes to the tunnel and the interrupts as to the nodes. Reads and their barriers send 7.4 of the 13.4 datagrams. Rotations send 1.4, Raft 1.5, and the copies of writes and pages 1.6. A network card's queues would not have the tunnel's single thread, but I could not measure that. |
+| Silent peers, 7.2 ms, and 60% of the slowest 1% | Earlier hedges | A coordinator talks to each of 4,095 peers too seldom to know that it is blocked. Earlier or wider hedges [collapse a cluster that is half busy](hedge-storms.md#the-price). |

@@ -236,3 +236,6 @@ type Counters struct {
 	// SlowReads counts the clients' reads that took 500 ms or found their shard unavailable, by their longest wait.
 	SlowReads [wire.WaitCauseCount]uint64 `json:"-"`
 }
+
+// ReadObserver takes the latency of a read at its coordinator, and its division among the causes.
+type ReadObserver func(latency time.Duration, waits wire.Waits)

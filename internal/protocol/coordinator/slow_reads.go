@@ -25,16 +25,13 @@ type slowReadLog struct {
 	endpoint  *rpc.Endpoint
 	nextLogAt [wire.WaitCauseCount]time.Duration
 	// observer is nil unless ObserveReads was called.
-	observer ReadObserver
+	observer api.ReadObserver
 }
-
-// ReadObserver takes the latency of a read at its coordinator, and its division among the causes.
-type ReadObserver func(latency time.Duration, waits wire.Waits)
 
 // ObserveReads passes every later read to observer, and makes this node report waits from 1 ms on. That shows where a typical
 // read's time goes (journal/where-the-time-goes.md). Only the harness calls it, because it adds 22 bytes to most replies, and
 // short waits in a log would tell a local peer from a remote one.
-func (c *Coordinator) ObserveReads(observer ReadObserver) {
+func (c *Coordinator) ObserveReads(observer api.ReadObserver) {
 	c.slowReads.observer, c.endpoint.MinReportedWait = observer, time.Millisecond
 }
 

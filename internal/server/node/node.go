@@ -16,7 +16,6 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/release"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/coordinator"
 	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -257,8 +256,8 @@ func (n *Node) SetLayoutFrozen(isFrozen bool) {
 	n.loop.Run(func() { n.core.SetLayoutFrozen(isFrozen) })
 }
 
-// ObserveReads calls coordinator.Coordinator.ObserveReads. The observer runs in the event loop.
-func (n *Node) ObserveReads(observer coordinator.ReadObserver) {
+// ObserveReads passes every later read to observer, in the event loop. It makes replies larger, so it exists only for the harness.
+func (n *Node) ObserveReads(observer api.ReadObserver) {
 	n.loop.Run(func() { n.core.ObserveReads(observer) })
 }
 
