@@ -14,6 +14,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/release"
 	"github.com/jorvik-press/shiftkv/internal/lab/following"
 	"github.com/jorvik-press/shiftkv/internal/lab/labnode"
+	"github.com/jorvik-press/shiftkv/internal/lab/packetdelay"
 )
 
 // The exit codes other than 0.
@@ -36,7 +37,7 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newRunCommand(), newCheckCommand(), newSplitCommand(), newSummarizeCommand(),
-		newCheckPartitionCommand(), newMeasureCommand(), newCompareCommand(), newBenchCommand(), newNodeCommand(), newFollowersCommand(), newProductCommand())
+		newCheckPartitionCommand(), newMeasureCommand(), newCompareCommand(), newBenchCommand(), newNodeCommand(), newFollowersCommand(), newDelayCommand(), newProductCommand())
 	err := root.Execute()
 	if code, hasCode := errors.AsType[exitCodeError](err); hasCode {
 		os.Exit(int(code))
@@ -61,6 +62,15 @@ func newFollowersCommand() *cobra.Command {
 		Use: "followers", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return following.Run(command.InOrStdin(), command.OutOrStdout())
+		},
+	}
+}
+
+func newDelayCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "delay-packets", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return packetdelay.Serve(command.InOrStdin(), command.OutOrStdout())
 		},
 	}
 }

@@ -152,6 +152,7 @@ func buildOptions(ctx context.Context, scenarioPath string, flags runFlags) (opt
 	options.NodeCommand = []string{"/proc/self/exe", "node"}
 	options.ProductCommand = []string{"/proc/self/exe", "shiftkv"}
 	options.FollowerCommand = []string{"/proc/self/exe", "followers"}
+	options.DelayCommand = []string{"/proc/self/exe", "delay-packets"}
 	if options.Scenario.Upgrade != nil {
 		if options.NextProgram, err = exec.LookPath(flags.nextProgram); err != nil {
 			return options, fmt.Errorf(`--next-program must be the result of "go build -tags nextformat ./cmd/shiftkv-lab": %w`, err)

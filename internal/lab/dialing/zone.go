@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
 )
 
@@ -26,8 +27,10 @@ type Zone struct {
 type Isolation struct {
 	// UnreachablePrefixes are the destinations for which the firewall drops this zone's packets.
 	UnreachablePrefixes []netip.Prefix
-	// MaxSocketCount, unless zero, fails further dials. The requests of an isolated zone wait for their timeouts.
+	// Before LimitedUntil, dials beyond MaxSocketCount fail. The requests of an isolated zone wait for their timeouts, and
+	// are all repeated at its return.
 	MaxSocketCount int64
+	LimitedUntil   history.Time
 }
 
 // GetIsolatedSocketLimit returns an Isolation.MaxSocketCount that leaves a pool its budget, and a quarter more for other clients.
@@ -66,7 +69,7 @@ func (d *Dialer) dialWithinZoneLimit(ctx context.Context, network, address strin
 		return nil, err
 	}
 	releaseSocket := sync.OnceFunc(func() { zone.socketCount.Add(-1) })
-	if count, limit := zone.socketCount.Add(1), zone.getIsolation().MaxSocketCount; limit > 0 && count > limit {
+	if isolation := zone.getIsolation(); zone.socketCount.Add(1) > isolation.MaxSocketCount && timing.GetHistoryTime() < isolation.LimitedUntil {
 		releaseSocket()
 		return nil, errTooManyConnections
 	}

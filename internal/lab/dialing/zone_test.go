@@ -3,10 +3,13 @@ package dialing
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"net/netip"
 	"testing"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/lab/timing"
 )
 
 func TestZoneAtItsSocketLimitFailsFurtherDials(t *testing.T) {
@@ -24,12 +27,12 @@ func TestZoneAtItsSocketLimitFailsFurtherDials(t *testing.T) {
 	}
 	requireDial("no port", false)
 	connection := requireDial(address, true)
-	dialer.Zone.SetIsolation(Isolation{MaxSocketCount: 1})
+	dialer.Zone.SetIsolation(Isolation{MaxSocketCount: 1, LimitedUntil: math.MaxInt64})
 	requireDial(address, false)
 	_, _ = connection.Close(), connection.Close()
 	requireDial(address, true)
 	requireDial(address, false)
-	dialer.Zone.SetIsolation(Isolation{})
+	dialer.Zone.SetIsolation(Isolation{MaxSocketCount: 1, LimitedUntil: timing.GetHistoryTime()})
 	requireDial(address, true)
 	if count := dialer.FileLimitCount.Load(); count != 2 {
 		t.Errorf("FileLimitCount is %d, expected 2", count)

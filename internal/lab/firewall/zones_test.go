@@ -1,7 +1,10 @@
 package firewall
 
 import (
-	"context"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
 	"net"
 	"net/netip"
 	"testing"
@@ -42,9 +45,14 @@ func TestQueuedPacketsArriveInOrderAfterTheirDelay(t *testing.T) {
 	const delay, packetCount, queueNumber = 2 * silenceTimeout, 100, 300
 	firewall, layout := openFirewall(t), topology.NewSingleMachine(2).AssignZones([]int{0, 1})
 	source, destination := layout.Nodes[0].Peer, layout.Nodes[1].Peer
-	var delayer packetdelay.Delayer
-	requireNoError(t, delayer.AddQueue(queueNumber, delay))
-	defer func() { requireNoError(t, delayer.Close()) }()
+	input, inputWriter := io.Pipe()
+	output, outputWriter := io.Pipe()
+	go func() { outputWriter.CloseWithError(packetdelay.Serve(input, outputWriter)) }()
+	requireNoError(t, json.NewEncoder(inputWriter).Encode([]packetdelay.QueueDelays{{queueNumber: delay}}))
+	// Serve polls only once the rest of its first report is read, so that no late poll can shorten a delay.
+	firstByte := make([]byte, 1)
+	_, err := io.ReadFull(output, firstByte)
+	requireNoError(t, err)
 	requireNoError(t, firewall.QueueZoneTraffic(0, 1, queueNumber))
 	if count := countDeliveries(t, destination, source, 1); count != 1 {
 		t.Error("a packet in the opposite direction was queued")
@@ -58,15 +66,8 @@ func TestQueuedPacketsArriveInOrderAfterTheirDelay(t *testing.T) {
 		_, err := sender.WriteToUDPAddrPort([]byte{index}, destination)
 		requireNoError(t, err)
 	}
-	ctx, stop := context.WithCancel(t.Context())
-	results := make(chan packetdelay.Statistics)
-	go func() {
-		statistics, err := delayer.Run(ctx)
-		if err != nil {
-			t.Error(err)
-		}
-		results <- statistics
-	}()
+	results, statistics := json.NewDecoder(io.MultiReader(bytes.NewReader(firstByte), output)), packetdelay.Statistics{}
+	requireNoError(t, results.Decode(&statistics))
 	requireNoError(t, receiver.SetReadDeadline(sentAt.Add(time.Minute)))
 	for index := range byte(packetCount) {
 		payload := make([]byte, 1)
@@ -75,8 +76,8 @@ func TestQueuedPacketsArriveInOrderAfterTheirDelay(t *testing.T) {
 			break
 		}
 	}
-	stop()
-	if statistics := <-results; statistics.ReleasedCount != packetCount || statistics.DroppedCount != 0 {
+	requireNoError(t, errors.Join(inputWriter.Close(), results.Decode(&statistics)))
+	if statistics.ReleasedCount != packetCount || statistics.DroppedCount != 0 {
 		t.Errorf("the statistics are %+v, expected %d released packets", statistics, packetCount)
 	}
 	requireNoError(t, sender.Close())

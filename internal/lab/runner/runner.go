@@ -51,7 +51,9 @@ type Options struct {
 	ProductCommand []string
 	// FollowerCommand runs following.Run.
 	FollowerCommand []string
-	Progress        io.Writer
+	// DelayCommand runs packetdelay.Serve.
+	DelayCommand []string
+	Progress     io.Writer
 	// Exchange is nil on one machine. Otherwise the run stops once its figures make it invalid, unless AllowsInvalidRun is set.
 	Exchange         *exchange.Exchange
 	AllowsInvalidRun bool

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/packetdelay"
@@ -15,43 +14,35 @@ import (
 
 // startZoneDelays delays each packet between two zones by half of their round trip, until the nodes have stopped.
 // A release delivers its packets in the caller's thread, so each destination zone has a goroutine.
-func (r *runner) startZoneDelays(ctx context.Context) error {
+func (r *runner) startZoneDelays(context.Context) error {
 	zones := r.Scenario.Zones
 	if len(zones) == 0 {
 		return nil
 	}
-	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
-	var running sync.WaitGroup
-	delayers, statistics := make([]packetdelay.Delayer, len(zones)), make([]packetdelay.Statistics, len(zones))
-	r.addCleanup(func() (err error) {
-		stop()
-		running.Wait()
-		var total packetdelay.Statistics
-		for index := range delayers {
-			total.Add(statistics[index])
-			err = errors.Join(err, delayers[index].Close())
+	configs := make([]packetdelay.QueueDelays, len(zones))
+	for destination, zone := range zones {
+		configs[destination] = packetdelay.QueueDelays{}
+		for source, roundTrip := range zone.RoundTrips {
+			if roundTrip > 0 {
+				configs[destination][uint16(destination*len(zones)+source)] = roundTrip / 2
+			}
 		}
+	}
+	process, err := packetdelay.StartProcess(r.DelayCommand, configs)
+	if err != nil {
+		return err
+	}
+	r.addCleanup(func() error {
+		total, err := process.Stop()
 		r.recordDelayStatistics(total)
 		return errors.Join(err, r.saveRecord())
 	})
-	for destination, zone := range zones {
-		for source, roundTrip := range zone.RoundTrips {
-			if roundTrip == 0 {
-				continue
-			}
-			queueNumber := uint16(destination*len(zones) + source)
-			if err := delayers[destination].AddQueue(queueNumber, roundTrip/2); err != nil {
-				return err
-			}
-			if err := r.firewall.QueueZoneTraffic(source, destination, queueNumber); err != nil {
+	for destination, config := range configs {
+		for queueNumber := range config {
+			if err := r.firewall.QueueZoneTraffic(int(queueNumber)%len(zones), destination, queueNumber); err != nil {
 				return err
 			}
 		}
-		running.Go(func() {
-			var err error
-			statistics[destination], err = delayers[destination].Run(ctx)
-			r.reportProblem(err)
-		})
 	}
 	return nil
 }

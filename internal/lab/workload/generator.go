@@ -136,11 +136,11 @@ func (g *Generator) SetAttackStart(start time.Time) { g.attackStart.Store(&start
 // SetReplyLossShare sets the share of the writes whose replies are lost.
 func (g *Generator) SetReplyLossShare(share float64) { g.replyLossShare.Store(math.Float64bits(share)) }
 
-// SetIsolatedZones must follow the firewall. It also leaves the readers of isolatedZones out of TakeStep, as the gates do,
-// until report.ReconnectionTime after their return.
+// SetIsolatedZones must follow the firewall. Until report.ReconnectionTime after their return, the clients of isolatedZones
+// have a limit on their sockets, and TakeStep leaves them out, as the gates do.
 func (g *Generator) SetIsolatedZones(isolatedZones []int) {
 	for zone, readers := range g.readers {
-		var isolation dialing.Isolation
+		isolation := dialing.Isolation{MaxSocketCount: dialing.GetIsolatedSocketLimit(len(g.readers))}
 		isIsolated := slices.Contains(isolatedZones, zone)
 		for other := range g.readers {
 			if other != zone && (isIsolated || slices.Contains(isolatedZones, other)) {
@@ -148,11 +148,11 @@ func (g *Generator) SetIsolatedZones(isolatedZones []int) {
 			}
 		}
 		if isIsolated {
-			isolation.MaxSocketCount = dialing.GetIsolatedSocketLimit(len(g.readers))
 			readers.isolatedUntil.Store(math.MaxInt64)
 		} else {
 			readers.isolatedUntil.CompareAndSwap(math.MaxInt64, int64(timing.GetHistoryTime().Add(report.ReconnectionTime)))
 		}
+		isolation.LimitedUntil = history.Time(readers.isolatedUntil.Load())
 		g.config.zones[zone].SetIsolation(isolation)
 	}
 }
