@@ -33,10 +33,11 @@ The nodes' slow reads peak in the 3 s after a return. These are the sums of all 
 Copies need no catch-up, because writes had used spare holders, and no relocation or repair starts. A profile of 128 nodes showed no single cost: the largest new one, the encoding of states, was 3% of the samples.
 Each source is bounded, by the clients' timeouts or by one rotation, and the peak is 7% of a core for each node.
 
-It matters only because 256 nodes share 32 cores with their clients. With spare processors, the return of the farthest zone raised the median of the two others from 37 to 56 ms, for about a second (128 nodes).
+It matters because 256 nodes share 32 cores with their clients. With spare processors, the return of the farthest zone raised the median of the two others from 37 to 56 ms, for about a second (128 nodes).
 On a machine that was 90% busy, it rose to 345 ms for 1.5 s, and the slowest read took 1.2 s. The nodes then decline hedges, share more barriers and slow the state transfers, and no read missed.
+On a machine with no spare processor at all, one return [ended in an overload](#256-real-nodes) of 13 s.
 
-So nothing was changed. Rotating the groups one after another would lower the peak, but prolong the time in which [a second loss stops them](bug-half-of-group-in-one-zone.md).
+The nodes' work was left as it is. Rotating the groups one after another would lower the peak, but prolong the time in which [a second loss stops them](bug-half-of-group-in-one-zone.md).
 
 ## 256 real nodes
 
@@ -49,6 +50,14 @@ Every run shared its 32-core machine with other jobs, at a higher priority, and 
 | `zone-loss`, 128 on 9 cores | A third of the descriptors for each zone | 6 ms; 3.4%; 70% | 0 of 429,734 | 3.1 s | Passed |
 | `zone-loss`, 256 | The same | 52 ms; 1.6%; 85% | 190 of 843,944 | 3.5 s | Invalid |
 | `zone-loss`, 128 on 9 cores | Dials without a socket | 132 ms; 0.5%; 90% | 0 of 429,702 | 2.5 s | Invalid |
+| `zone-loss`, 256 | The same, `3b0e11c4` | 1,110 ms; 3.0%; 79% | 43,128 of 1,560,483 in the whole run | 9.6 s | Failed, and invalid |
+| `zone-loss`, 256 | [Delays in their own process](zones-in-the-harness.md#the-delays-need-their-own-process), `32515d45` | 99 ms; 2.6%; 72% | **0 of 843,769** | 2.9 s | Invalid |
+
+All but one miss of the failed run fell in the 13 s after the third return. The host took 9 to 15% of the machine then, the generator used 11 cores and all its descriptors, and the harness's delays were up to 900 ms late.
+The other miss was a cold read without a descriptor, at the first return.
+
+The last run lost each zone in turn, 15 s after the previous return, and passed `status --check`. Its generator was late in five steps of 5 s, about 25 s apart, for a cause that is not established. That delay counts in the latencies.
+**So no valid run of `zone-loss` has passed at 256 nodes.** `insider-zones` and `insider-15-percent` were not repeated on that commit.
 
 `insider-15-percent` needed no change. Its groups of 41 cost 12.6 datagrams a read before the attack, against 9.8 with 27 members: 1.8 more for barriers, and 0.5 for Raft.
 [Its earlier 13.5% of misses](distance.md#256-real-nodes) came with 15% of steal and began before the attack, so that machine was saturated.

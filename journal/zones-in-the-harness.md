@@ -11,7 +11,7 @@
 The zone is four bits of a loopback address, so the same rules delay and isolate nodes and clients.
 
 **Measured** at 48 nodes on a shared machine: 824,000 packets, none dropped, a mean excess delay of 0.3 ms and a greatest of 17 ms. The generator and the delays together used 1.5 of 32 cores.
-At 256 nodes the delays took 0.6 of 32 cores, in a profile of 8 s. Their mean excess was 0.9 to 1.8 ms on a shared machine, and the greatest 134 ms. They were not what saturated, and stayed as they are.
+At 256 nodes the delays took 0.6 of 32 cores, in a profile of 8 s. Their mean excess was 0.9 to 1.8 ms on a shared machine, and the greatest 134 ms. So they are cheap, but [they were not always punctual](#the-delays-need-their-own-process).
 
 The first runs showed a write with a latency of 123 s. Merging the records had dropped the write timeout, so a write that was resolved after the load counted until then.
 
@@ -31,3 +31,17 @@ The report's tables hid that: 98% of their misses were the isolated readers' own
 | **A dial across the cut waits without a socket, and only an isolated zone has a limit** | [The final runs](zone-loss.md#256-real-nodes) |
 
 Such a dial checks once a second whether the zone has returned, as the kernel repeats a SYN. So the whole backlog still reaches the nodes at the return.
+
+With the limit lifted at the return, that backlog took every descriptor again. So a zone now keeps it for the 10 s in which its clients count toward no gate.
+That makes the return milder than real clients would: the backlog has at most 5,120 connections, and most of that zone's cold reads fail meanwhile without a packet.
+
+## The delays need their own process
+
+The delays first ran on goroutines of the generator. When retries filled its run queues, the packets between the nodes waited too, which slowed the reads and caused more retries. That probably prolonged one overload to 13 s.
+
+| One run each of `zone-loss` at 256 nodes | Mean excess delay | Greatest | Missed reads |
+|---|---|---|---|
+| In the generator | 18 ms | 900 ms | 43,128 |
+| In a child process, and with the longer limit above | 0.26 ms | 100 ms | 0 |
+
+The first run also had 15% of steal during its overload, and these causes were not measured apart. Two earlier runs without an overload had means of 0.9 and 1.8 ms.
