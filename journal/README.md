@@ -30,6 +30,8 @@ The tables give the state of every reported bug. An impossible fix has its argum
 
 ## Reproduction scripts of 17a5f10
 
+[The last run of all scripts](independent-check-14.md) confirms these states, and lists the adapted copies and the flags that did not run.
+
 | Script | State | File |
 |---|---|---|
 | access/first_token_children_survive_offboard | fixed | [token-descendants-survive](bug-token-descendants-survive.md) |
@@ -93,7 +95,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | disks/kb14_kb16_minority_or_restart_stops_shards --lost-majority | the way out is fixed; the script also expects a minority to serve, which is impossible | [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
 | disks/kb4_first_node_serves_alone | fixed; open for a cluster that an earlier release grew, while no peer reaches that node | [first-node-serves-alone](bug-first-node-serves-alone.md) |
 | disks/kb50_small_disks_stay_full | fixed | [deletes-need-much-free-space](bug-deletes-need-much-free-space.md) |
-| disks/kb53_large_write_fails_on_slow_disks | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
+| disks/kb53_large_write_fails_on_slow_disks | fixed; open for a rotation during the write | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md), [rotation-exceeds-write-timeout](bug-rotation-exceeds-write-timeout.md) |
 | disks/kb53_large_write_fails_on_slow_disks --delay-ms=1500 | fixed; 2 of 24 first attempts still timed out, untraced | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
 | disks/kb5_damaged_copies_survive_restart | fixed | [damaged-copies-stay-unrepaired](bug-damaged-copies-stay-unrepaired.md) |
 | disks/kb69_flipped_bit_stops_node (damage; its exit on a full write queue is unchanged) | fixed | [damaged-block-stops-node](bug-damaged-block-stops-node.md) |
@@ -229,6 +231,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Find | State | File |
 |---|---|---|
 | environment/: admin_name_never_tries_second_address, admin_probe_repeats_slow_lookup, unwritable_audit_file_fails_admin_commands, expired_cross_certificate_reported_critical, small_path_mtu_reported_healthy | fixed | [connections-and-health-checks](connections-and-health-checks.md) |
+| environment/mounted_cluster_file_blocks_rekey | fixed | [first-keys](first-keys.md) |
 | Joining node blocks recovery | fixed: a cluster of one cannot grow | [first-node-serves-alone](bug-first-node-serves-alone.md) |
 | Core lead: no member forwards a proposal | fixed (simulator only) | [proposer-cannot-reach-leader](bug-proposer-cannot-reach-leader.md) |
 | The last misses of core/crash_restarts_outpace_rotation (both clients) | fixed | [discovery-waits-for-blocked-sample](bug-discovery-waits-for-blocked-sample.md) |
