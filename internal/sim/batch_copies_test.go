@@ -13,8 +13,9 @@ import (
 
 // stopHoldersOfThreeCopies saves a value while 3 of 100 nodes are active, and activates the others. Before any repair,
 // absentCount nodes become absent, with one of its holders. It then requests a batch of the other two holders, and
-// stops the approved nodes. It returns an error if the value is unreadable afterwards.
-func stopHoldersOfThreeCopies(t *testing.T, absentCount int) error {
+// stops the approved nodes. It returns an error if the value is unreadable afterwards. Without isCounted, the batch
+// precedes the count of the copies that follows the absence.
+func stopHoldersOfThreeCopies(t *testing.T, absentCount int, isCounted bool) error {
 	f := startFixture(t, newCopiesConfig(100))
 	joiningNodes := f.ListNodes()[3:]
 	f.setDraining(true, joiningNodes...)
@@ -25,6 +26,9 @@ func stopHoldersOfThreeCopies(t *testing.T, absentCount int) error {
 
 	others := excludeNodes(f.getNonMembers(), holders...)
 	via, absentNodes := others[0], append([]wire.NodeID{holders[0]}, others[1:absentCount]...)
+	if !isCounted {
+		dropMessages(f, func(message, *wire.InspectPageReply) bool { return true })
+	}
 	f.Crash(absentNodes...)
 	f.updateCatalog(api.CatalogUpdate{StartAbsences: absentNodes})
 	f.RunFor(10 * time.Second)
@@ -45,7 +49,7 @@ func stopHoldersOfThreeCopies(t *testing.T, absentCount int) error {
 
 func TestBatchKeepsTheLastCopiesWhileOneNodeIsAbsent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if err := stopHoldersOfThreeCopies(t, 1); err != nil {
+		if err := stopHoldersOfThreeCopies(t, 1, true); err != nil {
 			t.Error(err)
 		}
 	})
@@ -53,6 +57,12 @@ func TestBatchKeepsTheLastCopiesWhileOneNodeIsAbsent(t *testing.T) {
 
 func TestBatchKeepsTheLastCopiesWhileManyNodesAreAbsent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "bug-batch-stops-last-copies", stopHoldersOfThreeCopies(t, 10))
+		knownbug.ExpectFailure(t, "bug-batch-stops-last-copies", stopHoldersOfThreeCopies(t, 10, true))
+	})
+}
+
+func TestBatchKeepsTheLastCopiesBeforeAnAbsenceIsCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "bug-batch-stops-last-copies", stopHoldersOfThreeCopies(t, 1, false))
 	})
 }

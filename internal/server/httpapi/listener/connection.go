@@ -55,8 +55,8 @@ type Connection struct {
 	Client ClientAddress
 	// IsConfidential is set for TLS and for loopback.
 	IsConfidential, isHTTP2 bool
-	// clientCount points to the number of connections of client, and inputChargedAt is the time of the accept or of the last
-	// chargeInput. The table's mutex guards them and index.
+	// clientCount points to the number of connections of client, and inputChargedAt is the time up to which chargeInput
+	// has used its allowance. The table's mutex guards them and index.
 	clientCount    *int
 	inputChargedAt time.Time
 	index          int
@@ -156,11 +156,14 @@ func (connection *Connection) getIdleDuration(now time.Time) time.Duration {
 // connection has carried an upload with a valid token.
 func (connection *Connection) Read(buffer []byte) (int, error) {
 	count, err := connection.Conn.Read(buffer)
-	if connection.hasUploaded.Load() || !addAndCheckBoundary(&connection.receivedSize, count, pacedInputSize) {
+	if connection.hasUploaded.Load() {
 		return count, err
 	}
-	table := connection.table
-	if isExcessive := table.chargeInput(connection, time.Now()); connection.isHTTP2 && (isExcessive || !table.pacers.input.Admit(connection.Client, 1)) {
+	table, needsTurn := connection.table, addAndCheckBoundary(&connection.receivedSize, count, pacedInputSize)
+	if needsTurn {
+		table.evictForMemory(time.Now())
+	}
+	if connection.isHTTP2 && (table.chargeInput(connection, count, time.Now()) || needsTurn && !table.pacers.input.Admit(connection.Client, 1)) {
 		table.countDrop(&table.droppedCount, connection.Client)
 		_ = connection.Close()
 		return 0, net.ErrClosed

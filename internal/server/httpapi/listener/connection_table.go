@@ -60,7 +60,7 @@ func NewConnectionTable(limit int) *ConnectionTable {
 func (table *ConnectionTable) Add(socket net.Conn, now time.Time) *Connection {
 	remote, _ := socket.RemoteAddr().(*net.TCPAddr)
 	address := remote.AddrPort().Addr()
-	added := &Connection{Conn: socket, table: table, Client: NewClientAddress(address), IsConfidential: address.IsLoopback(), inputChargedAt: now}
+	added := &Connection{Conn: socket, table: table, Client: NewClientAddress(address), IsConfidential: address.IsLoopback()}
 	added.idleSince.Store(int64(now.Sub(table.createdAt)))
 
 	table.evictForMemory(now)
@@ -124,16 +124,21 @@ func (table *ConnectionTable) evictForMemory(now time.Time) bool {
 	return table.guard.isShort
 }
 
-// chargeInput follows each pacedInputSize that connection receives, and reports whether the process lacks the memory for that.
-// While memory is short, a client may still send that much in each minInputInterval, divided among its connections. So a
-// flood does not close the connections of other readers.
-func (table *ConnectionTable) chargeInput(connection *Connection, now time.Time) (isExcessive bool) {
-	isShort := table.evictForMemory(now)
+// chargeInput reports whether the process lacks the memory for size bytes that an HTTP/2 connection has received. net/http
+// allocates about 15 KB for each stream before any admission, and a few bytes open one, so each read needs this check.
+// While memory is short, a client may still send pacedInputSize in each minInputInterval, divided among its connections.
+// So a flood does not close the connections of other readers.
+func (table *ConnectionTable) chargeInput(connection *Connection, size int, now time.Time) (isExcessive bool) {
+	if !table.evictForMemory(now) {
+		return false
+	}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	interval := now.Sub(connection.inputChargedAt)
-	connection.inputChargedAt = now
-	return isShort && interval < time.Duration(*connection.clientCount)*minInputInterval
+	if earliest := now.Add(-minInputInterval); connection.inputChargedAt.Before(earliest) {
+		connection.inputChargedAt = earliest
+	}
+	connection.inputChargedAt = connection.inputChargedAt.Add(time.Duration(size**connection.clientCount) * minInputInterval / pacedInputSize)
+	return connection.inputChargedAt.After(now)
 }
 
 // evictStalled frees the memory and the streams of clients that have stopped receiving. Its callers lack those.

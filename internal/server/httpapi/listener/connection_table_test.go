@@ -98,9 +98,9 @@ func TestShortageOfMemoryClosesOnlyTheHTTP2ConnectionsOfAFlood(t *testing.T) {
 			return last
 		}
 		reader, flood, input := addConnections("192.0.2.1", 1), addConnections("192.0.2.2", 100), make([]byte, pacedInputSize)
-		time.Sleep(minInputInterval)
-		if _, err := flood.Read(input); err == nil {
-			t.Error("a client with 100 connections kept one that had input")
+		// These bytes could open 32 streams.
+		if _, err := flood.Read(input[:512]); err == nil {
+			t.Error("a client with 100 connections kept one that had 512 bytes of input")
 		}
 		if _, err := reader.Read(input); err != nil {
 			t.Errorf("the only connection of another client was closed: %v", err)

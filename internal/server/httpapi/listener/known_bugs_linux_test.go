@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -37,4 +38,23 @@ func TestUnsentBytesFitBesideTheMemoryLimit(t *testing.T) {
 		violation = fmt.Errorf("a full socket holds %d bytes, expected at most %d", unsentSize, maxSize)
 	}
 	knownbug.ExpectFailure(t, "bug-unsent-bytes-outside-memory-limit", violation)
+}
+
+// Each connection receives the headers of all its streams between two garbage collections.
+func TestHTTP2StreamsBeforeTheirAdmissionFitInTheMemoryLimit(t *testing.T) {
+	const streamSize, connectionCount = 15_000, 2000
+	table, streamCount := NewConnectionTable(GetDefaultMaxConnections(defaultMemoryLimit)), 0
+	table.guard.readMemory = func() memoryUsage { return memoryUsage{liveSize: defaultMemoryLimit / 2, limit: defaultMemoryLimit} }
+	for range connectionCount {
+		connection := table.Add(&inputSocket{apitest.FakeSocket{Remote: "192.0.2.1"}}, time.Now())
+		connection.isHTTP2 = true
+		if _, err := connection.Read(make([]byte, 16*maxStreamsPerConnection)); err == nil {
+			streamCount += maxStreamsPerConnection
+		}
+	}
+	var violation error
+	if streamCount*streamSize > defaultMemoryLimit/2 {
+		violation = fmt.Errorf("net/http got the headers of %d streams, which need %d MiB", streamCount, streamCount*streamSize>>20)
+	}
+	knownbug.ExpectFailure(t, "bug-http2-streams-exceed-memory-limit", violation)
 }
