@@ -513,6 +513,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | One address's many followers of a large value delay another's | fixed | [watch-turns-by-stream](bug-watch-turns-by-stream.md) |
 | A flood of HTTP/2 watches closed other clients' connections | fixed | [flood-closes-other-http2-connections](bug-flood-closes-other-http2-connections.md) |
 | Clients that do not read fill the kernel's memory beyond `memory_limit` | open | [unsent-bytes-outside-memory-limit](bug-unsent-bytes-outside-memory-limit.md) |
+| A flood of HTTP/2 streams can exceed `memory_limit` | open | [http2-streams-exceed-memory-limit](bug-http2-streams-exceed-memory-limit.md) |
 | One slow probe keeps a client in a far zone | fixed | [one-probe-hides-near-zone](bug-one-probe-hides-near-zone.md) |
 | W3 is missed when half of the followers of 128 nodes on one machine reconnect at once | mitigated, not measured again | [watch-clients](watch-clients.md#runs) |
 | A change had the time of a leader's wrong clock | fixed | [change-has-wrong-clock](bug-change-has-wrong-clock.md) |

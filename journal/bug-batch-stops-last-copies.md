@@ -25,4 +25,4 @@ An attack cannot cause that for an object with 9 or more copies, so it still del
 | A second count in each row, which includes the absent nodes and which no absence outdates | Not built. It is exact, but changes the stored state and its digest, and the rows of earlier formats lack it. |
 
 **Tests.** `TestBatchKeepsTheLastCopiesWhileOneNodeIsAbsent` in `internal/sim`, and `TestBatchAndFinalizationWaitForAShortfallThatAbsencesCannotExplain` in `internal/server/safety`.
-The expected failure is `TestBatchKeepsTheLastCopiesWhileManyNodesAreAbsent`.
+The expected failures are `TestBatchKeepsTheLastCopiesWhileManyNodesAreAbsent` and `TestBatchKeepsTheLastCopiesBeforeAnAbsenceIsCounted`.

@@ -1,6 +1,6 @@
 # A flood of HTTP/2 streams can exceed `memory_limit`
 
-**Open.** 2,000 connections from one address each opened 32 watches, and repeated each refused one after a second. A node with a limit of 256 MiB and 32 processors reached 278 to 332 MiB in six runs of about 30 s.
+**Open.** 2,000 connections from one address each opened 32 watches, and repeated each refused one after a second. A node with a limit of 256 MiB and 32 processors reached 278 to 332 MiB in runs of about 30 s.
 
 **Cause.** net/http allocates a buffer, a request and a goroutine for each stream before any admission, about 15 KB in all. A profile at the peak showed about 18,000 goroutines.
 The headers of 32 streams take about 500 bytes, and the input was checked only after each 16 KiB.
