@@ -20,15 +20,16 @@ func stopHoldersOfThreeCopies(t *testing.T, absentCount int, isCounted bool) err
 	joiningNodes := f.ListNodes()[3:]
 	f.setDraining(true, joiningNodes...)
 	write := f.save(f.NewPut(0, objectSize))
+	if !isCounted {
+		// The copies of a record in recent need no count, and the frozen layout counts no page.
+		f.flush()
+	}
 	f.setDraining(false, joiningNodes...)
 	holders := f.getEntry(0).ValueHolders
 	f.require(len(holders) == 3, "the value has the holders %v, expected 3", holders)
 
 	others := excludeNodes(f.getNonMembers(), holders...)
 	via, absentNodes := others[0], append([]wire.NodeID{holders[0]}, others[1:absentCount]...)
-	if !isCounted {
-		dropMessages(f, func(message, *wire.InspectPageReply) bool { return true })
-	}
 	f.Crash(absentNodes...)
 	f.updateCatalog(api.CatalogUpdate{StartAbsences: absentNodes})
 	f.RunFor(10 * time.Second)
