@@ -233,10 +233,10 @@ One machine holds 256 nodes at the normal rates, so it cannot answer these:
 | Memory | 252 MiB | 254 MiB |
 | A read under attack | 9.1 datagrams, 1,028 µs | 9.4 datagrams, 1,028 µs |
 
-- **Nothing saturated.** The median machine was 41% idle, and there was no storm. A6 fails at these rates, as [calculated](maintenance-bytes.md).
+- **The median machine did not saturate.** It was 40 to 41% idle, the busiest was 91% busy, and there was no storm. A6 fails at these rates, as [calculated](maintenance-bytes.md).
 - The first run's final read had 15 s, and ended at about 89% of its keys. That was my scenario's fault, and it now has 30 s.
-- **All 10 misses were in the block's first 5 s,** while a tenth of the machines with nodes lost a third or more of their time. In six, the client's retry budget withheld attempts after a slow or declined hedge, for up to 1.4 s. An app reads four times as often here, so it has more concurrent reads to pay for.
-  One had 13 attempts, which were silent or refused. In the other three, attempts at six or more nodes were unanswered around 94 s, when 8,209 attempts in one second waited for barriers. I did not find which shard that was, or why.
+- **All 10 misses were of reads that started in the block's first 3 s,** while a tenth of the machines with nodes lost a third or more of their time. In six, the client's retry budget withheld attempts after a refusal or a declined hedge, for up to 1.4 s. An app reads four times as often here, so it has more concurrent reads to pay for.
+  One had 13 attempts, which were silent or refused. The other three had 6 to 9 attempts each, most of them silent. The ten were in six shards. Slow attempts peaked at 92 s for silent members (8,701), and at 94 s for barriers (8,209), when 10 also failed because a shard counted as down. I did not trace those peaks.
 - I left the budget unchanged. It is part of what ended [the storm](retry-storm.md), and no second full-size run could have checked a change.
 
 ### The full size, at `4c344824`: passed
@@ -250,15 +250,16 @@ The hosts took 2.6% of the median machine, and the worst generator lagged by 18 
 | A1 | 0 of 60.6 million reads missed. The slowest took 1,688 ms. | 0 |
 | Reads of older and absent keys, which have no gate until they are relocated | 1 of 43.0 million missed | |
 | Read: median; p99; warm p99.9 in the worst 5 s | 43.5; 210; 860 ms | The last has a goal of 100 ms |
-| A3 | 2.79. It was 8.9 in the worst second, 5.7 for CPU time and 15.9 for bytes. | 4 |
+| A3 | 2.79. It was 3.15 for client requests alone, 8.9 in the worst second, 5.7 for CPU time and 15.9 for bytes. | 4 |
 | A4; median write | 0 of 2.8 million missed; 105 ms | 1% |
 | A5; A6; A7; A8 | 1.03; 179 KB/s; 2.0 s; 1.34 | 1.5; 300; 10; 1.5 |
 | Memory | 249.7 MiB | 256 |
 | A read under attack | 3.2 peer read requests, 13.4 datagrams, 7.6 KB, 1,834 µs | |
 
-- **The load was complete.** Generators [paused](load-handover.md) for 5% of the attack, at most 6 of 42 at once. The attack phase had 151,560 reads/s with the sweep, and no 5 s had under 149,100. The sweep read 928,182 of its million keys.
+- **The load was complete.** Generators [paused](load-handover.md) for 5% of the attack, at most 6 of 42 on average in any 5 s. The attack phase had 151,560 reads/s with the sweep, and no 5 s had under 149,100. The sweep read 928,182 of its million keys.
 - A quarter of the flooded nodes received at least 875 of the specified 915 requests a second. Half of them lose 40 to 90% of their packets, so the mean was 507. Of 71 million flood requests, 54 million were refused.
 - **The one miss** was of a key from before the cutoff, in the block's first second. Three coordinators each gave an explicit error after 1.5 s. The attacker had blocked all copies of 1,004 keys, but I did not confirm that this was one.
+- A second after the flood's end, the nodes' budgets refused 36,828 attempts in one second, which is untraced. No read missed then.
 - The machines' logs show one refill, in 4,881 restarts with intact disks. Its cause was a late commit of an earlier process's copies.
 - S3 and S5 were not exercised: the scenario has no power loss, and no write had an unknown outcome. Nor was A2, because the run is shorter than the relocation period.
 - The write buffers started empty, and the writes follow Zipf's law, so the run does not refute [the calculated A6 with full buffers](maintenance-bytes.md#states-at-the-busiest-node).

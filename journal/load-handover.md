@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every run of over 1,000 nodes at the full rates was invalid, because the hosts stalled 5 to 10 of its 38 generators. The readers at all other generators missed nothing.
+Every run of over 1,000 nodes at the full rates was invalid. In the three after the storm's fix, the hosts stalled 5 to 10 of the 38 generators. The readers at the other generators missed 184 reads in the first, and none in the next two.
 One generator that is 50 ms late in 0.1% of its operations decides the run, and `full-scale.yaml` has 27,000 generator-seconds.
 
 ## What the run of `4cb61cca` showed
@@ -42,8 +42,9 @@ Those with the highest indexes now resume at once. The runs below preceded that 
 | Generators over 50 ms | 5 | 8 |
 | Missed reads | 98,680 | 10 |
 
-**The second run was invalid too,** on much busier hosts. It resumed a generator only after 10 s under 12%, so 14 to 20 were paused at all times, near the limit of 19. At least five of the eight late generators then had to continue at 35 to 57% of steal.
-On the steal of that run's other machines, the shorter wait pauses about a fifth fewer (calculated). Two generators went from under 25% to a stall within one step, and one was late at low steal, which is untraced.
+**The second run was invalid too,** on much busier hosts, whose steal alone exceeded the limit of 10%. It resumed a generator only after 10 s under 12%, so 14 to 20 were paused at all times, near the limit of 19. At least five of the eight late generators then had to continue at 35 to 57% of steal.
+On the steal of that run's other machines, a wait of 5 s under 20% pauses about a fifth fewer (calculated). The chosen threshold is 18%. Two generators went from under 25% to a stall within one step, and one was late at low steal, which is untraced.
 The measurement before the run did not tell the two hours apart: its median was 3.4 and 4.6%.
 
-With the shorter wait, [the full size](full-scale.md#the-full-size-at-4c344824-passed) was valid, at 2.6% of steal: its worst lag was 18 ms. The first run above had the same steal and was invalid. There is no run of the same hour without the handover.
+With the shorter wait, [the full size](full-scale.md#the-full-size-at-4c344824-passed) was valid, at 2.6% of steal: its worst lag was 18 ms. The first run above had about the same median steal and was invalid,
+but its worst hosts were far busier: a machine with nodes lost up to 56% during the attack, against 20%. There is no run of the same hour without the handover, so its gain alone is not measured.

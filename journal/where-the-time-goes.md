@@ -4,7 +4,7 @@
 
 `report.txt` starts with these figures.
 
-- Each machine records the kernel's CPU counters for each phase and every 5 s, and each node its own CPU time.
+- Each machine records the kernel's CPU counters for each phase and every 5 s, and each node its own CPU time. The counters add up to 101 or 102%, so the idle shares below are the remainder.
 - A reader divides each read among its generator's lag, the attempts before the answered one, and that attempt.
 - The coordinator divides it among [the causes of its waits](slow-reads.md). Replies normally carry only waits of 50 ms or more, so a typical barrier counted as transit.
   In the harness they carry every wait from 1 ms on, which adds 22 bytes to most replies. Each wait is rounded down to milliseconds.
@@ -17,16 +17,18 @@ The main job is a single read, so its rows come first. The machines' network is 
 
 | Part | Time | Limit | Half; 90%; last | Where the time went | Why the last were last |
 |---|---|---|---|---|---|
-| **A read under attack** | Mean 55 ms | **7 ms** on the idle network, and 31 ms on the loaded one | Typical 43.5 ms; slowest 1% from 210 ms; slowest answer under 2 s | **Waiting.** Of 51 ms at the coordinator: the barrier 21.5, transit 11.8, silent peers 7.2, value and page fetches 7.0, relay batches 1.8, its own queue 0.8, disks under 0.1. All nodes together compute for 1.8 ms a read, writes included. | **A fault.** The 0.8% over 256 ms waited 214 of their 347 ms for a silent member or relay. Before the attack, 0.03% were that slow. A slow machine matters little: the worst tenth by steal had 1.1% of such reads, and the others 0.7%. |
-| A write | Median 105 ms | About 11 ms idle, and 45 loaded, for five round trips and a sync | Slowest 1% from 436 ms; slowest 1,925 ms | Not divided | Not measured |
-| The machines with nodes, during the attack | 600 s, fixed | | | Nodes 25%. Sending and receiving outside them 24%: the kernel's interrupts and the tunnel. Disk wait 1%, steal 4%, **idle 46%**. User time was 18%, and system time and interrupts 31%. | |
+| **A read under attack** | Mean 55 ms | **6 to 7 ms** on the idle network, and 26 to 31 ms on the loaded one | Over the whole run: median 43.5 ms; slowest 1% from 210 ms; slowest answer under 2 s; one miss | **Waiting.** Of 51 ms at the coordinator: the barrier 21.5, transit 11.8, silent peers 7.2, value and page fetches 7.0, relay batches 1.8, its own queue 0.8, disks under 0.1. All nodes together compute for 1.8 ms a read, writes included. | **A fault.** The 0.8% over 256 ms waited 214 of their 347 ms for a silent member or relay. Before the attack, 0.03% were that slow. A slow machine matters little: the worst tenth by steal had 1.1% of such reads, and the others 0.7%. |
+| A write | Median 105 ms | About 9 ms idle, and 36 loaded, for four round trips and a sync | Slowest 1% from 436 ms; slowest 1,925 ms | Not divided. A busy leader of 27 members appends at most every 96 ms, which by itself adds about 48 ms or more (calculated). | Not measured |
+| The machines with nodes, during the attack | 600 s, fixed | | | Nodes 25%. Outside them 24%, of which 6 are interrupts. The rest is probably the tunnel, whose process was not measured. Disk wait 1%, steal 4%, **idle 46%**. User time was 18%, and system time and interrupts 31%. | |
 | Creating the data, which only the harness does | 294 s | 108 s: the fastest machine's CPU time on six cores | 155; 177; 294 s | Computing 91%, disk wait 2%, steal 1%, idle 6% | **Slower machines.** The last needed 1,586 CPU-seconds, and the median one 845. Two of the last five also lost 17 to 18% to their host. |
 | Starting 4,096 nodes | 17.6 s | 9 s: the measured CPU time on six cores | 17.1; 17.4; 17.6 s | Computing 22%, kernel 31%, disk wait 2%, steal 6%, idle 39% | **Waiting for others.** A node is ready once 32 random shards have rotated, so nearly all wait for the last shard. |
-| The final read | 14.6 s | 6.3 s: the generators' measured CPU time on their cores | 13.0; 13.3; 14.6 s | At the generators: computing 15%, kernel 33%, steal 2%, waiting for answers 50% | Slower machines: 7% of steal |
+| The final read | 14.6 s | 6.3 s: the generators' measured CPU time on their cores | 13.0; 13.3; 14.6 s | At the generators: computing 15%, kernel 33%, steal 2%, waiting for answers 50% | The last lost 22% to its host, and the four before it 1 to 3%. |
 
-**The limit of a read** counts the round trips that must follow each other: to the node, to a member, the barrier with the page's fetch beside it, and a value's fetch for about half of the reads. That is 3.5.
-An idle round trip takes 2 ms. Under this load, pings between the machines with nodes took 8.8 ms on average. So a read takes 1.8 times the limit of the loaded network, and 8 times that of the idle one.
-The limit of a write counts the round trips to the node, the holders, a member, the leader and its majority, and a sync of 1 ms.
+**The limit of a read** counts the round trips that must follow each other: to the node, to a member, and the barrier. The fetches of the page and the value overlap the barrier, so only a read that needs both takes a fourth.
+There were 0.49 page lookups a read, so the mean is between 3 and 3.5. A relay and a cold reader's handshakes add round trips, which the limit leaves out.
+An idle round trip takes 2 ms. Under this load, the pings of the machines with nodes took 8.8 ms on average, and 6.5 ms in the median step. So a read takes 1.8 to 2.1 times the limit of the loaded network, and 8 to 9 times that of the idle one.
+The limit of a write counts the round trips to the node, a member that merges writes, the leader and its majority, and an assumed sync of 1 ms.
+Values of up to 4 KiB travel in the log, so this run's writes did not wait for holders. A conditional write also needs a read first.
 
 The coordinator's table in that report, in mean milliseconds:
 
@@ -43,8 +45,9 @@ The coordinator's table in that report, in mean milliseconds:
 
 ## Beyond the brief
 
-[With four times the rates](full-scale.md#four-times-the-rates) on 1,024 nodes, the mean read took 82 ms at its coordinator: the barrier 28.5, transit 24.8, fetches 13.7 and silent peers 10.5. The machines were 41% idle, and a read cost 1,028 µs and 9.1 datagrams.
-So more load makes a read cheaper, and the queues of the network grow first. The limits that broke were A6, and on busy hosts the clients' retry budget at the block's onset.
+[With four times the rates](full-scale.md#four-times-the-rates) on 1,024 nodes, both runs were invalid. In the first, the mean read took 82 ms at its coordinator (101 ms in the second): the barrier 28.5, transit 24.8, fetches 13.7 and silent peers 10.5. The median machine was 41% idle, and a read cost 1,028 µs and 9.1 datagrams.
+A read is cheaper than at the full size, partly because twice as many share a barrier, but the runs also differ in their size and machines. Transit grew the most.
+A6 exceeded its limit in both runs. On the busier hosts, 10 reads missed at the block's onset, six of them after the clients' retry budget had withheld attempts.
 
 ## What stands in the way
 
@@ -52,6 +55,6 @@ The machines mostly wait, so the gain is in coordination. I changed nothing afte
 
 | Wait | What would shorten it | What stands in the way, and its measurement |
 |---|---|---|
-| The barrier, 21.5 ms, of which about 9 are its round trip | Shorter intervals between barriers | Barriers are 2.0 of a read's 13.4 datagrams. Half the interval would save about 6 ms and add up to 2 datagrams (calculated). At about 19.5 datagrams a read, [the same machines collapsed](full-scale.md#the-full-size-at-9634a063-failed-and-invalid). A lease would remove the wait, but safety must not depend on clocks. |
-| Transit and fetches, 18.8 ms | Fewer packets | The load raises a round trip from 2 to 8.8 ms, and as much CPU time goes to the tunnel and the interrupts as to the nodes. Reads and their barriers send 7.4 of the 13.4 datagrams. Rotations send 1.4, Raft 1.5, and the copies of writes and pages 1.6. A network card's queues would not have the tunnel's single thread, but I could not measure that. |
-| Silent peers, 7.2 ms, and 60% of the slowest 1% | Earlier hedges | A coordinator talks to each of 4,095 peers too seldom to know that it is blocked. Earlier or wider hedges [collapse a cluster that is half busy](hedge-storms.md#the-price). |
+| The barrier, 21.5 ms, of which about 9 are one round trip. The slowest reply of a majority takes longer, which was not measured. | Shorter intervals between barriers | Barriers are 2.0 of a read's 13.4 datagrams. Half the interval would save at most 6 ms and add up to 2 datagrams (calculated). An earlier version with 19.5 datagrams a read [collapsed on such machines](full-scale.md#the-full-size-at-9634a063-failed-and-invalid), although [that count alone was not the cause](full-scale.md#512-nodes-did-not-reproduce-the-storm). A lease would remove the wait, but safety must not depend on clocks. |
+| Transit and fetches, 18.8 ms | Fewer packets | The load raises a round trip from 2 to 8.8 ms, and as much CPU time is spent outside the nodes as in them. Reads and their barriers send 7.4 of the 13.4 datagrams. Rotations send 1.4, Raft 1.5, and the copies of writes and pages 1.6. A network card's queues would not have the tunnel's single thread, but I could not measure that. |
+| Silent peers, 7.2 ms, and 60% of the slowest 1% | Earlier hedges | A coordinator probably talks to each of 4,095 peers too seldom to know that it is blocked. Earlier or wider hedges [collapse a cluster that is half busy](hedge-storms.md#the-price). |

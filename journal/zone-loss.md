@@ -57,6 +57,8 @@ All but one miss of the failed run fell in the 13 s after the third return. The 
 The other miss was a cold read without a descriptor, at the first return.
 
 The last run lost each zone in turn, 15 s after the previous return, and passed `status --check`. Its generator was late in five steps of 5 s, about 25 s apart, for a cause that is not established. That delay counts in the latencies.
+It also had [a milder return](zones-in-the-harness.md#the-descriptors-of-an-isolated-zone) than the failed run: the returning zone's clients kept their limit of 5,120 sockets for 10 s.
+That limit and the separate process came together, so **the run does not show that the nodes withstand the whole backlog of a returning zone.** The only run with that backlog at 256 nodes, and with enough descriptors during the loss, ended in the overload.
 **So no valid run of `zone-loss` has passed at 256 nodes.** `insider-zones` and `insider-15-percent` were not repeated on that commit.
 
 `insider-15-percent` needed no change. Its groups of 41 cost 12.6 datagrams a read before the attack, against 9.8 with 27 members: 1.8 more for barriers, and 0.5 for Raft.

@@ -30,7 +30,7 @@ The report's tables hid that: 98% of their misses were the isolated readers' own
 | A third of the descriptors for each zone | 190 of 843,944, in an invalid run. They all fell in the 2 s after the first loss, when the two other zones needed more than their thirds. It also throttled the returning zone's clients. |
 | **A dial across the cut waits without a socket, and only an isolated zone has a limit** | [The final runs](zone-loss.md#256-real-nodes) |
 
-Such a dial checks once a second whether the zone has returned, as the kernel repeats a SYN. So the whole backlog still reaches the nodes at the return.
+Such a dial checks once a second whether the zone has returned, as the kernel repeats a SYN. That alone leaves the backlog at the return unchanged.
 
 With the limit lifted at the return, that backlog took every descriptor again. So a zone now keeps it for the 10 s in which its clients count toward no gate.
 That makes the return milder than real clients would: the backlog has at most 5,120 connections, and most of that zone's cold reads fail meanwhile without a packet.
