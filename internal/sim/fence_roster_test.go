@@ -60,10 +60,11 @@ func TestOutdatedRosterGivesTheOldGroupNoLease(t *testing.T) {
 	s.WipeDisk(0)
 	s.Heal()
 	s.separateNodes(append(slices.Clone(members), 0))
-	// Node 0 can give leases, and learns nothing.
+	// Node 0 can poll node 1, which is half of its roster, and can give leases. It learns nothing else.
 	dropMessages(f, func(sent message, body wire.Value) bool {
-		_, isLease := body.(*wire.LeaseRequest)
-		return !isLease && sent.to == 0
+		_, isRequest := body.(*wire.LeaseRequest)
+		_, isReply := body.(*wire.LeaseReply)
+		return !isRequest && !isReply && sent.to == 0
 	})
 	f.Genesis.LaterNodes, f.Genesis.LaterVersion = nil, 0
 	s.Restart(0)
