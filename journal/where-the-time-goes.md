@@ -18,7 +18,7 @@ The main job is a single read, so its rows come first. The machines' network is 
 | Part | Time | Limit | Half; 90%; last | Where the time went | Why the last were last |
 |---|---|---|---|---|---|
 | **A read under attack** | Mean 55 ms | **6 to 7 ms** on the idle network, and 26 to 31 ms on the loaded one | Over the whole run: median 43.5 ms; slowest 1% from 210 ms; slowest answer under 2 s; one miss | **Waiting.** Of 51 ms at the coordinator: the barrier 21.5, transit 11.8, silent peers 7.2, value and page fetches 7.0, relay batches 1.8, its own queue 0.8, disks under 0.1. All nodes together compute for 1.8 ms a read, writes included. | **A fault.** The 0.8% over 256 ms waited 214 of their 347 ms for a silent member or relay. Before the attack, 0.03% were that slow. A slow machine matters little: the worst tenth by steal had 1.1% of such reads, and the others 0.7%. |
-| A write | Median 105 ms | About 9 ms idle, and 36 loaded, for four round trips and a sync | Slowest 1% from 436 ms; slowest 1,925 ms | Not divided. A busy leader of 27 members appends at most every 96 ms, which by itself adds about 48 ms or more (calculated). | Not measured |
+| A write | Median 105 ms | About 9 ms idle, and 36 loaded, for four round trips and a sync | Slowest 1% from 436 ms; slowest 1,925 ms | Not divided. A busy leader of 37 members appends at most every 136 ms, which by itself adds about 68 ms (calculated). | Not measured |
 | The machines with nodes, during the attack | 600 s, fixed | | | Nodes 25%. Outside them 24%, of which 6 are interrupts. The rest is probably the tunnel, whose process was not measured. Disk wait 1%, steal 4%, **idle 46%**. User time was 18%, and system time and interrupts 31%. | |
 | Creating the data, which only the harness does | 294 s | 108 s: the fastest machine's CPU time on six cores | 155; 177; 294 s | Computing 91%, disk wait 2%, steal 1%, idle 6% | **Slower machines.** The last needed 1,586 CPU-seconds, and the median one 845. Two of the last five also lost 17 to 18% to their host. |
 | Starting 4,096 nodes | 17.6 s | 9 s: the measured CPU time on six cores | 17.1; 17.4; 17.6 s | Computing 22%, kernel 31%, disk wait 2%, steal 6%, idle 39% | **Waiting for others.** A node is ready once 32 random shards have rotated, so nearly all wait for the last shard. |
