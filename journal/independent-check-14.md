@@ -17,7 +17,7 @@ The controls did not run, nor did `--low-disk`, `--lost-majority`, `--delay-ms`,
 **`space_after_deletes` is the only script whose result has changed.** It expects the disk use to halve within 75 s of deleting every key, but 253 MiB stayed 253, because the [change feed](change-feed.md) keeps deleted values for an hour.
 The changelog says so. With a retention of 10 s, 250 MiB became 66, also if it was set only after the deletes. The scripts of full disks pass unchanged with the default retention.
 
-The other copies were written again from [their](independent-check-10.md) [descriptions](replaced-tests.md). No second reader has compared these 12 with the originals. The last column names a run in which the copy's check failed, as it must.
+The other copies were written again from [their](independent-check-10.md) [descriptions](replaced-tests.md). [A second reader](replaced-tests.md#review-of-the-adapted-scripts-the-zones-harness-and-the-tests-that-changed-after-d0c69188) compared them with the originals, and found two that cannot detect their bugs. The last column names a run in which the copy's check failed, as it must.
 
 | Script | Adaptation | Exit code 1 |
 |---|---|---|
@@ -31,7 +31,7 @@ The other copies were written again from [their](independent-check-10.md) [descr
 | `saved_write_fails_after_restore` | Its timeout is 480 s, because the restore waits 4 minutes for the writer's clock. | At 17a5f10 |
 | `aborted_streamed_upload_is_stored` | Its first upload has `Shiftkv-Size`. | At 17a5f10 |
 | `revoked_admin_token`, `replicas_diverge_permanently` | Their writes have IDs. | At 3741562 |
-| `outdated_roster_renews_lease_after_reset` | The restore has `--without-nodes` for the node that is cut off. | Not shown: no program with the bug has that flag. |
+| `outdated_roster_renews_lease_after_reset` | The restore has `--without-nodes` for the node that is cut off. | Never, even with the fix disabled |
 
 ## One failed write in a passing script
 

@@ -408,3 +408,36 @@ This covers every changed test and scenario up to d0c69188, and its author wrote
 | `TestOneCommandOnEachMachineGivesTheVerdict` has three generators | As strict | Two other tests keep a single one. |
 | `final_read` of 60 s instead of 50 in `full-scale.yaml` | As strict | It is no promise's deadline, and the same keys are read. |
 | `t.Parallel` in the long simulations, the slots' tests, the links' test, a lock in `TestErrorsOfALostShardCloseNoConnection` | As strict, or stricter | No seed or limit changed. |
+
+# Review of the adapted scripts, the zones' harness, and the tests that changed after d0c69188
+
+This covers every changed test up to 594f738a, and its author wrote none of those changes. A verdict that names no run comes from reading, and from [the earlier runs](independent-check-14.md#adapted-copies).
+
+| Adapted script | Verdict | Evidence |
+|---|---|---|
+| `outdated_roster_renews_lease_after_reset` | Changed contract, and **it no longer detects its bug** | It only adds the waiver, but exits with 0 also without the checks of the lease's roster version (one run). Probably the outdated node learns the new roster before it polls. |
+| `kb4_first_node_serves_alone` with three first nodes | **Weaker: it cannot detect its bug** | It exits with 0 at 17a5f10 too (run), because one of three nodes is no majority. Only the other copy counts. |
+| The same, grown under 17a5f10 and then upgraded | As strict | A single node can no longer grow. The old disk, the old file and the checks are unchanged. |
+| `space_after_deletes` | Changed contract: **weaker for the default settings** | The limit is unchanged, but needs a retention of 10 s. No script shows that the space returns after the default hour. |
+| `aborted_streamed_upload_is_stored` | Changed contract | Without `--size`, a refusal of the undeclared size satisfies it, which is the fix. With it, the upload is really interrupted. |
+| `import_part_overwrites_write` | Changed contract | The second part still starts after the writes, and all 20 must survive. |
+| `kb8_kb15_all_copies_in_one_zone` | Changed contract | A write during the cut may be refused, but each acknowledged one is checked. |
+| `offboard_skips_last_step` | As strict | It certifies a cutoff that is no earlier than the original's, and fails if none is printed. |
+| `kb6_late_reference_lists_missing_copy` | As strict | The doublewrite files are rolled back with the disk, so a match afterwards is a refilled copy. |
+| `all_addresses_changed`, `saved_write_fails_after_restore`, `revoked_admin_token`, `replicas_diverge_permanently` | As strict | A documented setting, a longer timeout for the script, and write IDs. No check changed. |
+
+**`TestOutdatedRosterGivesTheOldGroupNoLease` also passed without its fix** (run). Its node has a new disk, which a later change leaves out of polls, and it received no replies.
+It now receives the other first node's reply. It fails without the checks of the roster version, and passes with them. The author of this review made that change.
+
+| Change of the harness for `zone-loss` | Verdict | Evidence |
+|---|---|---|
+| A dial across the cut waits without a socket | As strict | It keeps its deadline, and is repeated each second. The firewall dropped those SYNs before any node saw them. |
+| An isolated zone has 5,120 sockets until 10 s after its return | **Weaker: it softens the return** | The dials that it prevents belong to clients that count toward no gate, so it hides no counted miss. But it limits the burst that can make the other zones miss. [The one run of 256 nodes without a miss](zone-loss.md#256-real-nodes) had this limit. |
+| The delays have their own process | As strict | The delays and the check for dropped packets are the same. Only the harness's own lateness is gone. |
+| The tables of attempts and misses leave out isolated readers | As strict | The gates already did. |
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `TestZoneAtItsSocketLimitFailsFurtherDials`, `TestQueuedPacketsArriveInOrderAfterTheirDelay` | As strict | They follow the new interfaces with the same assertions. The latter calls `Serve` without starting a process. |
+| `TestCreateOnlyTokenIsConfirmedByEveryShard` | Changed contract | It requires `unavailable` with a detail that says that the token is stored, instead of the shard's own error. |
+| `TestRelayoutWaitsForABlockedSegmentAndMovesTheOthers` freezes the layout earlier | The same assertions, in a **narrower** schedule | No rotation happens any more while the segment is blocked. The earlier order also passes (run). The shorter deletion delay is stricter. |
