@@ -411,7 +411,7 @@ This covers every changed test and scenario up to d0c69188, and its author wrote
 
 # Review of the adapted scripts, the zones' harness, and the tests that changed after d0c69188
 
-This covers every changed test up to 594f738a, and its author wrote none of those changes. A verdict that names no run comes from reading, and from [the earlier runs](independent-check-14.md#adapted-copies).
+This covers every changed test up to bf63e627, and its author wrote none of those changes. A verdict that names no run comes from reading, and from [the earlier runs](independent-check-14.md#adapted-copies).
 
 | Adapted script | Verdict | Evidence |
 |---|---|---|
@@ -441,3 +441,5 @@ It now receives the other first node's reply. It fails without the checks of the
 | `TestZoneAtItsSocketLimitFailsFurtherDials`, `TestQueuedPacketsArriveInOrderAfterTheirDelay` | As strict | They follow the new interfaces with the same assertions. The latter calls `Serve` without starting a process. |
 | `TestCreateOnlyTokenIsConfirmedByEveryShard` | Changed contract | It requires `unavailable` with a detail that says that the token is stored, instead of the shard's own error. |
 | `TestRelayoutWaitsForABlockedSegmentAndMovesTheOthers` freezes the layout earlier | The same assertions, in a **narrower** schedule | No rotation happens any more while the segment is blocked. The earlier order also passes (run). The shorter deletion delay is stricter. |
+| `TestShortageOfMemoryClosesOnlyTheHTTP2ConnectionsOfAFlood` | Stricter | The connection must close after 512 bytes, and without the pause. |
+| `stopHoldersOfThreeCopies` | As strict | Both earlier tests keep their schedules. The parameter serves a new expected failure. |
