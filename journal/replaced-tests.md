@@ -427,7 +427,7 @@ This covers every changed test up to bf63e627, and its author wrote none of thos
 | `all_addresses_changed`, `saved_write_fails_after_restore`, `revoked_admin_token`, `replicas_diverge_permanently` | As strict | A documented setting, a longer timeout for the script, and write IDs. No check changed. |
 
 **`TestOutdatedRosterGivesTheOldGroupNoLease` also passed without its fix** (run). Its node has a new disk, which a later change leaves out of polls, and it received no replies.
-It now receives the other first node's reply. It fails without the checks of the roster version, and passes with them. The author of this review made that change.
+It now receives the other first node's reply. It fails without the checks of the roster version, and passes with them. The author of this review made that change, and a second reader found its assertions unchanged.
 
 | Change of the harness for `zone-loss` | Verdict | Evidence |
 |---|---|---|
@@ -443,3 +443,8 @@ It now receives the other first node's reply. It fails without the checks of the
 | `TestRelayoutWaitsForABlockedSegmentAndMovesTheOthers` freezes the layout earlier | The same assertions, in a **narrower** schedule | No rotation happens any more while the segment is blocked. The earlier order also passes (run). The shorter deletion delay is stricter. |
 | `TestShortageOfMemoryClosesOnlyTheHTTP2ConnectionsOfAFlood` | Stricter | The connection must close after 512 bytes, and without the pause. |
 | `stopHoldersOfThreeCopies` | As strict | Both earlier tests keep their schedules. The parameter serves a new expected failure. |
+
+## A test that needs processor time
+
+`TestPipelinedAndFragmentedRequestsAreAnsweredInOrder` failed once with nine `overloaded` responses, in a run at idle priority beside timed scenarios. A listener refuses reads that have waited too long, by design.
+Pausing the test for 1.1 s at a time reproduces it, and five runs without pauses pass. The test is unchanged.
