@@ -8,6 +8,8 @@ Recorded histories cover [watches, the feed and the upgrade under faults](indepe
 
 [The speed targets](speed-targets.md) has each target with its result and its limit. [Large machines](large-machines.md) and [the load ratio](load-ratio.md) trace two of the misses.
 
+[The runs before the release](release-runs.md) has every scenario's result, and the comparisons with earlier versions.
+
 [The retry storm](retry-storm.md) shows what made slow nodes send more packets, and what each remedy gains.
 
 [The first seconds of an overload](overload-onset.md) divides the processors' time at twice and ten times the capacity.
@@ -199,7 +201,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB78 | lockout; duration at 4096 nodes unmeasured: fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
 | KB79 | the alerts: fixed; Grafana, `LimitNOFILE` and the neighbor table: not verified | [alerts-miss-faults](bug-alerts-miss-faults.md) |
 | KB80 | open; probably an overload of the machine | [untraced-read-misses](bug-untraced-read-misses.md) |
-| KB81 | open; those scenarios were not repeated | [untraced-read-misses](bug-untraced-read-misses.md) |
+| KB81 | open; those scenarios [missed no read on 64 nodes](release-runs.md#the-final-runs), and were not repeated on 256 | [untraced-read-misses](bug-untraced-read-misses.md) |
 | KB82 | fixed: one valid run has passed | [full-scale](full-scale.md) |
 | KB83 | fixed, with one real run of `probing` | [member-inherits-slots](bug-member-inherits-slots.md) |
 | KB84 | open (argued; no option built) | [blocked-placement-never-moves](bug-blocked-placement-never-moves.md) |
