@@ -90,3 +90,16 @@ That the host caused these misses is likely, and not proven.
 - It allowed no expiry of a cursor on disks with under 1 GiB free, where the feed keeps only 10 s.
 
 The records were checked again, or the runs repeated, with the corrected rules. For the 2 s before a majority is lost, the checker accepts any of a key's states as the reset's result.
+
+## The repetition after the last fixes
+
+All three checks ran again at `06791430`, together and beside other work, at load averages of up to 255. No later commit changes the product's code.
+
+| Check | Result |
+|---|---|
+| These histories | No lost write or wrong answer, and all 28 planted errors were found. Four runs missed deadlines, which this load cannot judge. **One violation of progress:** see below. |
+| [Upgrades, old data, archives and tokens](independent-check-13.md) | All 19 checks passed. |
+| [The reproduction scripts](independent-check-14.md) | 125 of 126 cases had their expected exit code. `restore_without_overwrite_loses_write` could not complete its schedule at a load of 255, and exited with 0 at a load of 32. The six large cases were not repeated. |
+
+**A repeated `offboard` never completed** with `--wait-timeout 40s`. Each of three attempts moved pages steadily, at about one a second, and had 26 to 42 left at its end. The next attempt records a new cutoff, and so starts the move again.
+With the same seed on a calmer machine, a move took 9 to 15 s, and all four offboardings completed. The command has no timeout by default, and prints an `exposure` command that waits for the same cutoff. The manual said only to repeat it, and now says that.
