@@ -24,28 +24,62 @@ The others ran in four sets of 8 cores, each with one cluster of 64 nodes or two
 
 | Scenario | Nodes | Attack | Seed | Verdict | Missed reads | Median | Warm p99.9 | A3 | Lag | Steal | Busy |
 |---|---|---|---|---|---|---|---|---|---|---|---|
+| `block-inbound` | 32 | 40 s | 201 | passed | 0 of 135,222 | 8.1 ms | 211 ms | 1.28 | 4 ms | 0.8% | 66% |
+| `block-peers` | 32 | 40 s | 201 | passed | 0 of 123,219 | 8.2 ms | 213 ms | 1.25 | 4 ms | 0.6% | 68% |
+| `breaking-story` | 32 | 40 s | 201 | passed | 0 of 125,276 | 8.4 ms | 214 ms | 1.39 | 5 ms | 1.4% | 68% |
+| `censorship` | 64 | 40 s | 201 | passed | 0 of 294,328 | 11.2 ms | 216 ms | 1.55 | 6 ms | 0.4% | 79% |
+| `censorship-exposed` | 64 | 40 s | 201 | passed | 0 of 246,894 | 10.9 ms | 214 ms | 1.65 | 6 ms | 0.8% | 78% |
 | `chaos` | 32 | 240 s | 201 | passed | 5,266 of 191,480 | 6.9 ms | 2,048 ms | 1.32 | 8 ms | 3.6% | 76% |
+| `cold-clients` | 32 | 40 s | 201 | passed | 0 of 137,314 | 8.3 ms | 212 ms | 1.31 | 5 ms | 1.1% | 68% |
 | `control` | 256 | 120 s | 201 | **invalid** | 543,269 of 1,528,567 | 34.8 ms | 2,146 ms | 4.78 | 99 ms | 2.4% | 75% |
 | `demo` | 40 | 10 s | 201 | passed | 0 of 4,149 | 2.9 ms | 285 ms | 1.16 | 5 ms | 2.3% | 57% |
+| `density` | 32 | 40 s | 201 | passed | 0 of 165,524 | 11.6 ms | 216 ms | 1.42 | 6 ms | 0.7% | 85% |
 | `flood-absent` | 64 | 40 s | 201 | passed | 0 of 284,231 | 10.5 ms | 83 ms | 1.64 | 7 ms | 0.5% | 49% |
 | `flood-distinct` | 64 | 40 s | 201 | passed | 0 of 279,621 | 10.6 ms | 77 ms | 1.54 | 6 ms | 0.4% | 52% |
 | `flood-handshakes` | 64 | 40 s | 201 | **invalid** | 0 of 284,577 | 15.6 ms | 334 ms | 1.61 | 118 ms | 8.0% | 84% |
 | `flood-large` | 64 | 40 s | 201 | passed | 0 of 244,940 | 13.1 ms | 257 ms | 1.85 | 9 ms | 3.4% | 74% |
 | `flood-one-shard` | 64 | 40 s | 201 | passed | 0 of 284,187 | 10.8 ms | 76 ms | 1.62 | 6 ms | 0.6% | 60% |
+| `flood-spread` | 64 | 40 s | 201 | passed | 0 of 279,382 | 11.6 ms | 524 ms | 1.67 | 7 ms | 0.3% | 83% |
 | `flood-watches` | 32 | 60 s | 201 | passed | 0 of 179,011 | 9.3 ms | 92 ms | 1.27 | 6 ms | 1.4% | 63% |
 | `flood` | 64 | 40 s | 201 | passed | 0 of 289,391 | 10.8 ms | 216 ms | 1.57 | 6 ms | 1.0% | 61% |
 | `flooded-leader` | 64 | 40 s | 201 | passed | 0 of 284,505 | 11.4 ms | 301 ms | 1.71 | 6 ms | 0.5% | 50% |
 | `followers-reconnecting` | 32 | 60 s | 201 | passed | 0 of 203,141 | 11.7 ms | 516 ms | 1.38 | 7 ms | 1.8% | 71% |
 | `followers` | 32 | 60 s | 201 | passed | 0 of 200,319 | 11.9 ms | 242 ms | 1.50 | 7 ms | 1.0% | 86% |
 | `hot-shard` | 256 | 40 s | 201 | passed | 0 of 1,136,585 | 19.3 ms | 236 ms | 2.16 | 8 ms | 2.5% | 70% |
+| `hot-writes-loss-1` | 32 | 60 s | 201 | passed | 0 of 185,101 | 8.7 ms | 94 ms | 1.35 | 4 ms | 0.2% | 46% |
+| `hot-writes-loss-5` | 32 | 60 s | 201 | passed | 0 of 186,808 | 10.2 ms | 86 ms | 1.66 | 4 ms | 0.2% | 46% |
+| `insider-15-percent` | 64 | 40 s | 201 | passed | 0 of 287,779 | 39.2 ms | 889 ms | 2.22 | 4 ms | 0.5% | 43% |
+| `insider-loss-1` | 32 | 60 s | 201 | passed | 0 of 195,228 | 8.3 ms | 213 ms | 1.38 | 4 ms | 0.6% | 44% |
+| `insider-loss-5` | 32 | 60 s | 201 | passed | 0 of 193,485 | 9.5 ms | 214 ms | 1.68 | 4 ms | 0.6% | 44% |
+| `insider-slow-links` | 64 | 40 s | 201 | **failed A1, A4** | 50,253 of 222,877 | 198.7 ms | 2,130 ms | 1.80 | 28 ms | 0.5% | 84% |
+| `insider-slow-machines` | 256 | 60 s | 202 | passed | 0 of 1,355,011 | 20.7 ms | 979 ms | 2.47 | 3 ms | 0.7% | 37% |
+| `insider-zones` | 64 | 40 s | 201 | passed | 0 of 291,651 | 38.7 ms | 782 ms | 2.39 | 4 ms | 0.6% | 44% |
 | `insider` | 256 | 120 s | 201 | passed | 0 of 1,852,911 | 18.2 ms | 229 ms | 2.41 | 6 ms | 3.0% | 65% |
 | `mirror-gap` | 16 | 90 s | 201 | passed | 0 of 45,774 | 4.3 ms | 326 ms | 1.07 | 7 ms | 3.9% | 76% |
+| `mirror` | 32 | 180 s | 201 | passed | 2,517 of 147,251 | 7.3 ms | 2,023 ms | 1.32 | 6 ms | 0.7% | 82% |
+| `mirror` | 32 | 180 s | 202 | passed | 2,665 of 151,273 | 7.3 ms | 2,032 ms | 1.31 | 7 ms | 0.6% | 83% |
 | `mirror` | 64 | 180 s | 4 | passed, invalid | 7,856 of 301,602 | 10.0 ms | 2,343 ms | 1.73 | 92 ms | 1.1% | 85% |
+| `moving` | 32 | 40 s | 201 | passed | 0 of 140,029 | 8.3 ms | 221 ms | 1.34 | 4 ms | 0.3% | 67% |
+| `phones-blocked` | 32 | 40 s | 201 | passed | 0 of 129,499 | 90.1 ms | 823 ms | 1.27 | 5 ms | 0.9% | 83% |
+| `phones-flooded` | 32 | 40 s | 201 | passed | 0 of 134,103 | 90.1 ms | 815 ms | 1.26 | 5 ms | 0.7% | 84% |
 | `power-loss` | 32 | 180 s | 201 | passed | 6,200 of 84,093 | 5.3 ms | 2,015 ms | 1.61 | 8 ms | 2.5% | 83% |
 | `probing` | 64 | 90 s | 201 | passed | 0 of 454,482 | 12.9 ms | 322 ms | 2.04 | 6 ms | 1.1% | 87% |
+| `pulsed` | 32 | 40 s | 201 | passed | 0 of 123,154 | 8.2 ms | 211 ms | 1.28 | 4 ms | 0.5% | 67% |
+| `share-sweep` | 32 | 105 s | 201 | passed | 0 of 211,523 | 8.4 ms | 811 ms | 1.53 | 5 ms | 0.5% | 77% |
+| `shifting-ranking` | 64 | 40 s | 201 | passed | 0 of 279,694 | 11.5 ms | 218 ms | 1.48 | 5 ms | 0.3% | 66% |
+| `stolen-secrets` | 32 | 60 s | 201 | passed | 0 of 178,562 | 8.6 ms | 212 ms | 1.34 | 5 ms | 0.6% | 79% |
+| `tls-connections` | 32 | 40 s | 202 | passed | 0 of 172,046 | 9.2 ms | 170 ms | 1.29 | 3 ms | 0.1% | 14% |
 | `tls-connections` | 64 | 40 s | 201 | **invalid** | 0 of 339,065 | 21.0 ms | 1,106 ms | 1.75 | 117 ms | 1.7% | 63% |
 | `upgrade-kills` | 32 | 429 s | 201 | passed | 0 of 558,268 | 8.8 ms | 216 ms | 1.49 | 6 ms | 3.5% | 77% |
 | `upgrade` | 32 | 357 s | 201 | passed | 0 of 475,951 | 8.9 ms | 225 ms | 1.44 | 6 ms | 4.0% | 75% |
+
+The invalid `tls-connections` was repeated on 32 nodes and another seed. The invalid `control` and `flood-handshakes` were not repeated.
+In `control`, each read of a stopped shard made about seven attempts, and the generator needed 10 cores.
+
+### The failure of `insider-slow-links`
+
+This is [the retry storm](bug-retry-storm-on-slow-machines.md), which [earlier runs of this scenario](clients-in-a-congestion.md#real-processes) had too. The median read rose from about 100 ms to the deadline within 12 s of the block's onset, and fell back within 6 s of its end.
+For each read, the nodes' hedges rose from 0.15 to 0.7, the client requests from 1.1 to 1.6, and the dials from 0.1 to over 4, which also used up the generator's descriptors for 15 s. The listeners' refusals and the clients' throttle followed the rise, and did not end it.
 
 ## Against earlier versions
 
@@ -66,7 +100,19 @@ The others ran in four sets of 8 cores, each with one cluster of 64 nodes or two
 
 The steal fell on `c3d337a`, and flatters the ratios of the CPU time and the warm tail. The second pair has 0.95 and 1.08.
 
-The harness of `c69bd01` has no validity rule, and its readers share one client. So the tail is that of all reads for both. `ccfa138a` precedes [the change to the load ratio](load-ratio.md).
+The harness of `c69bd01` has no validity rule, and its readers share one client. So the tail is that of all reads for both.
+
+| | `c69bd01` | `431c79ed` | Ratio of the medians |
+|---|---|---|---|
+| CPU a read | 1,480; 1,430; 1,488 µs | 765; 789; 758 µs | 0.52 |
+| Packets a read | 21.08; 20.51; 23.09 | 12.40; 13.52; 13.44 | 0.64 |
+| Median read | 22.7; 22.0; 23.3 ms | 17.2; 17.5; 17.2 ms | 0.76 |
+| p99.9 in the worst 5 s | 214; 194; 350 ms | 225; 348; 252 ms | 1.18 |
+| Median write | 35.1; 33.8; 35.3 ms | 56.6; 56.3; 55.8 ms | 1.61 |
+| A3 | 2.44; 2.16; 2.21 | 2.57; 2.89; 2.58 | 1.17 |
+| Peak memory | 69; 67; 69 MiB | 172; 184; 179 MiB | 2.60 |
+
+An earlier comparison used `ccfa138a`, which precedes [the change to the load ratio](load-ratio.md). The tails vary more between runs than between versions, so neither comparison shows a difference there.
 
 | | `c69bd01` | `ccfa138a` | Ratio of the medians |
 |---|---|---|---|
