@@ -58,7 +58,7 @@ The next run of 4,096 real nodes [had no storm](full-scale.md#119ea528-no-storm-
 
 ## Open
 
-A cluster whose normal load needs about half of the packet rate of its hosts still collapses, in the simulator and in `insider-slow-links.yaml`. Once many reads pass 800 ms, the clients' retries and
+A cluster whose normal load needs about half of the packet rate of its hosts still collapses, in the simulator and in [some runs](release-runs.md#the-failure-of-insider-slow-links) of `insider-slow-links.yaml`. Once many reads pass 800 ms, the clients' retries and
 their new connections alone fill the queues. A refusal saves little there: with its connection it costs 10 packets, and an answer about 17.
 
 **Tests.** `TestBlockOnSlowMachinesCausesNoRetryStorm` passes with `slow-reads`, and `busy-network` is an expected failure. The fix of the declined hedge has

@@ -52,7 +52,9 @@ The others ran in four sets of 8 cores, each with one cluster of 64 nodes or two
 | `insider-loss-1` | 32 | 60 s | 201 | passed | 0 of 195,228 | 8.3 ms | 213 ms | 1.38 | 4 ms | 0.6% | 44% |
 | `insider-loss-5` | 32 | 60 s | 201 | passed | 0 of 193,485 | 9.5 ms | 214 ms | 1.68 | 4 ms | 0.6% | 44% |
 | `insider-slow-links` | 64 | 40 s | 201 | **failed A1, A4** | 50,253 of 222,877 | 198.7 ms | 2,130 ms | 1.80 | 28 ms | 0.5% | 84% |
+| `insider-slow-machines` | 256 | 60 s | 201 | passed | 0 of 1,286,024 | 21.9 ms | 991 ms | 2.71 | 4 ms | 6.0% | 44% |
 | `insider-slow-machines` | 256 | 60 s | 202 | passed | 0 of 1,355,011 | 20.7 ms | 979 ms | 2.47 | 3 ms | 0.7% | 37% |
+| `insider-slow-machines` | 256 | 60 s | 203 | passed | 19 of 1,260,987 | 22.3 ms | 971 ms | 2.36 | 5 ms | 3.4% | 40% |
 | `insider-zones` | 64 | 40 s | 201 | passed | 0 of 291,651 | 38.7 ms | 782 ms | 2.39 | 4 ms | 0.6% | 44% |
 | `insider` | 256 | 120 s | 201 | passed | 0 of 1,852,911 | 18.2 ms | 229 ms | 2.41 | 6 ms | 3.0% | 65% |
 | `mirror-gap` | 16 | 90 s | 201 | passed | 0 of 45,774 | 4.3 ms | 326 ms | 1.07 | 7 ms | 3.9% | 76% |
@@ -76,10 +78,22 @@ The others ran in four sets of 8 cores, each with one cluster of 64 nodes or two
 The invalid `tls-connections` was repeated on 32 nodes and another seed. The invalid `control` and `flood-handshakes` were not repeated.
 In `control`, each read of a stopped shard made about seven attempts, and the generator needed 10 cores.
 
+The 19 misses of `insider-slow-machines` with seed 203 were errors for 18 keys from before the cutoff, all of one shard, and those listed lie close together. That attack blocked every copy of 104 keys,
+so this is probably [a known placement that was blocked before it moved](bug-blocked-placement-never-moves.md). Whether these keys were among the 104 was not checked.
+
 ### The failure of `insider-slow-links`
 
 This is [the retry storm](bug-retry-storm-on-slow-machines.md), which [earlier runs of this scenario](clients-in-a-congestion.md#real-processes) had too. The median read rose from about 100 ms to the deadline within 12 s of the block's onset, and fell back within 6 s of its end.
 For each read, the nodes' hedges rose from 0.15 to 0.7, the client requests from 1.1 to 1.6, and the dials from 0.1 to over 4, which also used up the generator's descriptors for 15 s. The listeners' refusals and the clients' throttle followed the rise, and did not end it.
+
+The scenario had passed its one trial at `46657d86`, so both commits then ran it alternately on an idle machine. All six runs kept their schedule. The older one collapsed once too, so these runs show no regression, and no gain either.
+The slow recoveries without a storm were not traced.
+
+| Seed | `46657d86`: missed reads; A7 | `431c79ed`: missed reads; A7 |
+|---|---|---|
+| 201 | 0; 0.7 s | 0; 0.5 s |
+| 202 | 0; **13.3 s** | **11**, of which 6 count for A1; **14.2 s** |
+| 203 | **61,754; over 19 s** | 0; **14.2 s** |
 
 ## Against earlier versions
 
