@@ -103,3 +103,5 @@ All three checks ran again at `06791430`, together and beside other work, at loa
 
 **A repeated `offboard` never completed** with `--wait-timeout 40s`. Each of three attempts moved pages steadily, at about one a second, and had 26 to 42 left at its end. The next attempt records a new cutoff, and so starts the move again.
 With the same seed on a calmer machine, a move took 9 to 15 s, and all four offboardings completed. The command has no timeout by default, and prints an `exposure` command that waits for the same cutoff. The manual said only to repeat it, and now says that.
+
+The histories then ran once more at `e24edaf3`, alone on the machine and with a new seed. All 15 checks passed, with no violation and **no missed deadline.** The checker found 27 planted errors, and the record had no entry for the 28th.
