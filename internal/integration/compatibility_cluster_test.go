@@ -19,7 +19,7 @@ import (
 const fixtureNodeCount = 9
 
 // newestFixtureFormat is the newest released format. An unreleased format can still change, so it has no fixture.
-const newestFixtureFormat = 6
+const newestFixtureFormat = 7
 
 // Every later version must open each format. Never edit or replace the fixture of a released format. To release
 // wire.ReleaseFormat, raise newestFixtureFormat and add the fixture with:

@@ -114,7 +114,12 @@ func requirePiecesAndLoggedValue(t *testing.T, node singleNode, status adminapi.
 	requireNoError(t, err)
 	// tstore/log.go defines these keys.
 	groupPrefix := string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16([]byte("g"), uint16(status.Shard)), uint64(status.Epoch)))
-	pieceCount, isLogged := 0, false
+	// The last batches of a killed node are only in these files.
+	pieceCount, isLogged := 0, slices.ContainsFunc([]string{"data/DOUBLEWRITE.0", "data/DOUBLEWRITE.1"}, func(name string) bool {
+		content, err := os.ReadFile(node.getPath(name))
+		requireNoError(t, err)
+		return bytes.Contains(content, []byte(value[:100]))
+	})
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		if key := string(iterator.Key()); strings.HasPrefix(key, groupPrefix+"c") {
 			pieceCount++

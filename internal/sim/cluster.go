@@ -5,6 +5,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -42,7 +43,8 @@ type Config struct {
 	SiteIndexes []int
 	// PerformsNodeSteps makes nodes replace their keys and join when their entries say so. Otherwise a script commits that.
 	PerformsNodeSteps bool
-	// Programs, unless nil, has the newest format of each node's first program. The default is wire.FormatVersion.
+	// Programs, unless nil, has the newest format of each node's first program, and the cluster starts in
+	// PreviousFormat. By default, both are wire.FormatVersion. Settings.Format can select an earlier format then.
 	Programs []wire.Format
 	// GetInitialRecords, unless nil, returns what the disks hold before the first start.
 	GetInitialRecords func(*wire.Genesis) map[wire.NodeID][]env.Mutation
@@ -160,7 +162,9 @@ func createGenesis(config Config, createdAt wire.Timestamp) wire.Genesis {
 			{Hash: sha256.Sum256([]byte("simulator")), Roles: wire.AllRoles, Holder: "simulator", CreatedAt: createdAt},
 		},
 	}
-	if PreviousFormat > wire.FirstRollingFormat {
+	if config.Programs == nil && config.GetInitialRecords == nil {
+		genesis.Settings.Format = cmp.Or(genesis.Settings.Format, wire.FormatVersion)
+	} else if PreviousFormat > wire.FirstRollingFormat {
 		genesis.Settings.Format = max(genesis.Settings.Format, PreviousFormat)
 	}
 	binary.BigEndian.PutUint64(genesis.ClusterID[:], config.Seed)

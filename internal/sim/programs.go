@@ -11,8 +11,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// PreviousFormat is the newest format of the previous program. A build that runs only one format has no such program.
-const PreviousFormat = max(wire.FormatVersion-1, wire.FirstRollingFormat)
+// PreviousFormat is the newest format of the previous program.
+const PreviousFormat = wire.FormatVersion - 1
 
 // FormatDiskKey holds the active format of a node, once it has learned of a finalization.
 const FormatDiskKey = "format"
@@ -54,9 +54,6 @@ type formatCheckingDisk struct {
 }
 
 func (c *Cluster) checkDiskFormats(id wire.NodeID, disk env.Disk) env.Disk {
-	if wire.FormatVersion == wire.FirstRollingFormat {
-		return disk
-	}
 	checking := &formatCheckingDisk{disk, c, id, c.Genesis.Settings.Format.Resolve()}
 	stored, _ := c.SaveDiskImage(id).Get(FormatDiskKey)
 	checking.observeFormatRecord(stored)

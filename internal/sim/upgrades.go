@@ -27,11 +27,8 @@ type upgrader struct {
 	isFinalizing bool
 }
 
-// drawPrograms returns the first program of each node of a seed, or nil in a build that runs only one format.
+// drawPrograms returns the first program of each node of a seed.
 func drawPrograms(config Config) (programs []wire.Format) {
-	if PreviousFormat == wire.FormatVersion {
-		return nil
-	}
 	random := simenv.NewRandom(config.Seed, programStream)
 	newShare := drawElement(random, 0, 0.5, 0.5, 1)
 	for range config.NodeCount {
@@ -47,11 +44,7 @@ func drawProgram(random *rand.Rand, newShare float64) wire.Format {
 	return PreviousFormat
 }
 
-// startUpgrader returns nil in a build that runs only one format.
 func startUpgrader(faults *faultInjector, faultDuration time.Duration) *upgrader {
-	if PreviousFormat == wire.FormatVersion {
-		return nil
-	}
 	u := &upgrader{faults: faults, random: simenv.NewRandom(faults.cluster.Config.Seed, upgradeStream)}
 	faults.cluster.handleRefusedProgram = u.handleRefusedProgram
 	u.scheduleProgramChange()

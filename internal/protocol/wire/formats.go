@@ -15,20 +15,15 @@ const (
 	// imports and packed pages. Package legacy replays the formats before it.
 	FirstRollingFormat = 7
 
+	// SafetyFormat changes the rules that could lose a write or serve an old value:
+	SafetyFormat = 8
+
 	// ReleaseFormat is the newest format of a build without the tag nextformat. That tag adds one, in nextformat.go.
-	ReleaseFormat = FirstRollingFormat
+	ReleaseFormat = SafetyFormat
 )
 
 // IsReadableFormat reports whether this program reads data that was stored in the given format version.
 func IsReadableFormat(version int) bool { return version >= 1 && version <= FormatVersion }
-
-// GetInitialFormat returns Settings.Format for a cluster that this program creates.
-func GetInitialFormat() Format {
-	if FormatVersion == FirstRollingFormat {
-		return 0
-	}
-	return FormatVersion
-}
 
 // Resolve returns the format that a stored field means.
 func (f Format) Resolve() Format { return max(f, FirstRollingFormat) }

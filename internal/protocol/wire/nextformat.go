@@ -9,7 +9,7 @@ package wire
 
 // WriteStatisticsFormat makes each shard count its writes, and record the time of the newest. It changes a command
 // (Write), the snapshot (ShardMetadata), a message (ShardStatus) and the pages, whose records gain a checksum.
-const WriteStatisticsFormat = 8
+const WriteStatisticsFormat = 9
 
 // FormatVersion is the newest format that this program runs.
 const FormatVersion = WriteStatisticsFormat
@@ -17,20 +17,20 @@ const FormatVersion = WriteStatisticsFormat
 // NextFormatWrite is embedded in Write.
 type NextFormatWrite struct {
 	// ProposedAt is the coordinator's cluster time.
-	ProposedAt Timestamp `format:"8"`
+	ProposedAt Timestamp `format:"9"`
 }
 
 // NextFormatMetadata is embedded in ShardMetadata.
 type NextFormatMetadata struct {
 	// WriteCount counts the entries that have stored a write, and LastWriteAt is their greatest ProposedAt.
-	WriteCount  uint64    `format:"8"`
-	LastWriteAt Timestamp `format:"8"`
+	WriteCount  uint64    `format:"9"`
+	LastWriteAt Timestamp `format:"9"`
 }
 
 // NextFormatStatus is embedded in ShardStatus.
 type NextFormatStatus struct {
-	WriteCount  uint64    `format:"8"`
-	LastWriteAt Timestamp `format:"8"`
+	WriteCount  uint64    `format:"9"`
+	LastWriteAt Timestamp `format:"9"`
 }
 
 // SetNextFormatFields prepares w for group. A command depends on the format of its group, which may lag that of the node.

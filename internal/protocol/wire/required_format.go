@@ -19,9 +19,6 @@ type laterValue interface {
 // GetRequiredFormat returns the oldest format, from FirstRollingFormat on, that has everything that value uses. value
 // may have any type that is not recursive. Encoded values inside it, such as Entry.Command, do not count.
 func GetRequiredFormat(value any) Format {
-	if FormatVersion == FirstRollingFormat {
-		return FirstRollingFormat
-	}
 	return findFormat(reflect.ValueOf(value)).Resolve()
 }
 

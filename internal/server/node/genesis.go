@@ -40,7 +40,7 @@ func NewGenesis(roster []config.RosterEntry, options GenesisOptions) (genesis wi
 		ShardCount: cmp.Or(options.ShardCount, placement.GetShardCount(len(roster))),
 		Tokens:     []wire.Token{{Hash: auth.HashSecret(token), Roles: wire.AllRoles, Holder: firstTokenHolder, CreatedAt: now}},
 		Settings: wire.Settings{
-			Format:           wire.GetInitialFormat(),
+			Format:           wire.FormatVersion,
 			EpochDuration:    cmp.Or(options.EpochDuration, config.DefaultEpochDuration),
 			RelocationPeriod: cmp.Or(options.RelocationPeriod, config.DefaultRelocationPeriod),
 		},
