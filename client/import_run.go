@@ -41,6 +41,9 @@ type ImportRun struct {
 	// IsTransient says that the run ends with its process. It then expires after one hour without use instead of 72,
 	// and a repetition of FinishImportRun fails.
 	IsTransient bool `json:"-"`
+	// Job, unless empty, is a record of up to 128 bytes that the shards keep with the run, for ListImports. It needs
+	// ImportList.RecordsJobs. A later request may append to it, and one that differs otherwise is refused.
+	Job string `json:"-"`
 
 	maxVersion uint64
 }
@@ -127,22 +130,49 @@ func (client *Client) CloseImportRun(ctx context.Context, run *ImportRun, isComp
 // ListOpenImports returns the token's runs that are open in any of shards, oldest first. An administrator without a
 // prefix gets those of all tokens.
 func (client *Client) ListOpenImports(ctx context.Context, shards []int) ([]OpenImport, error) {
-	imports := map[string]OpenImport{}
+	list, err := client.ListImports(ctx, shards)
+	return list.Runs, err
+}
+
+// ImportList has the result of ListOpenImports, and the token's finished runs that have a Job.
+type ImportList = publicapi.OpenRunsResponse
+
+// ListImports returns the runs that any of shards knows.
+func (client *Client) ListImports(ctx context.Context, shards []int) (ImportList, error) {
+	list, imports, isFinished := ImportList{}, map[string]OpenImport{}, map[string]bool{}
 	for chunk := range slices.Chunk(shards, publicapi.MaxRunShards) {
-		var document publicapi.OpenRunsResponse
+		var document ImportList
 		err := client.sendQuery(ctx, http.MethodGet, publicapi.OpenRunsPath, url.Values{"shards": {formatShards(chunk)}}, func(body []byte) bool {
 			return json.Unmarshal(body, &document) == nil && document.Runs != nil
 		})
 		if err != nil {
-			return nil, err
+			return ImportList{}, err
 		}
-		for _, run := range document.Runs {
-			earlier := imports[run.ID]
-			run.ShardCount, run.RunCounts, run.Refusal = run.ShardCount+earlier.ShardCount, run.Add(earlier.RunCounts), cmp.Or(earlier.Refusal, run.Refusal)
-			imports[run.ID] = run
+		list.RecordsJobs = list.RecordsJobs || document.RecordsJobs
+		for index, run := range slices.Concat(document.Runs, document.FinishedJobs) {
+			imports[run.ID], isFinished[run.ID] = mergeImports(imports[run.ID], run), isFinished[run.ID] || index >= len(document.Runs)
 		}
 	}
-	return slices.SortedFunc(maps.Values(imports), func(first, second OpenImport) int { return strings.Compare(first.ID, second.ID) }), nil
+	for _, id := range slices.Sorted(maps.Keys(imports)) {
+		if isFinished[id] {
+			list.FinishedJobs = append(list.FinishedJobs, imports[id])
+		} else {
+			list.Runs = append(list.Runs, imports[id])
+		}
+	}
+	return list, nil
+}
+
+// mergeImports takes the descriptions of one run in distinct shards. earlier may be zero.
+func mergeImports(earlier, run OpenImport) OpenImport {
+	run.ShardCount, run.RunCounts, run.Refusal = run.ShardCount+earlier.ShardCount, run.Add(earlier.RunCounts), cmp.Or(earlier.Refusal, run.Refusal)
+	run.Fence, run.OverlappingRuns = max(run.Fence, earlier.Fence), append(run.OverlappingRuns, earlier.OverlappingRuns...)
+	if earlier.Job > run.Job {
+		run.Job, run.JobShardCount = earlier.Job, earlier.JobShardCount
+	} else if earlier.Job == run.Job {
+		run.JobShardCount += earlier.JobShardCount
+	}
+	return run
 }
 
 func formatShards(shards []int) string {
@@ -169,7 +199,9 @@ func (client *Client) sendRunRequests(ctx context.Context, run *ImportRun, metho
 	}
 	total := ImportRunStatus{StartVersions: map[int]string{}}
 	var refusal error
-	run.addParameters(query)
+	if run.addParameters(query); run.Job != "" {
+		query.Set("job", run.Job)
+	}
 	for shards := range slices.Chunk(run.Shards, publicapi.MaxRunShards) {
 		query.Set("shards", formatShards(shards))
 		var status ImportRunStatus

@@ -454,6 +454,7 @@ paths:
       - {$ref: "#/components/parameters/ClusterID"}
       - {$ref: "#/components/parameters/RequestID"}
       - {name: run, in: query, required: true, schema: {$ref: "#/components/schemas/UUID"}, description: "The ID of the run."}
+      - {name: job, in: query, schema: {type: string, maxLength: 128}, description: "A record that the shards keep with the run. A request can only append to it."}
       - {$ref: "#/components/parameters/Shards"}
       - {$ref: "#/components/parameters/Fence"}
       - {$ref: "#/components/parameters/MaxVersion"}
@@ -1179,6 +1180,8 @@ components:
       required: [runs]
       properties:
         runs: {type: array, items: {$ref: "#/components/schemas/OpenRun"}}
+        finished_jobs: {type: array, items: {$ref: "#/components/schemas/OpenRun"}}
+        records_jobs: {type: boolean}
     OpenRun:
       type: object
       required: [id, started_at, is_own, shard_count, stored_count, created_count, overwritten_count]
@@ -1191,6 +1194,10 @@ components:
         created_count: {type: integer}
         overwritten_count: {type: integer}
         refusal: {type: string}
+        job: {type: string}
+        job_shard_count: {type: integer}
+        fence: {type: integer}
+        overlapping_runs: {type: array, items: {$ref: "#/components/schemas/UUID"}}
     Imported:
       type: object
       required: [processed_count, skipped_count, stored_count, created_count, overwritten_count]

@@ -14,6 +14,8 @@ const (
 	OpenRunsPath = "/v1/shards/runs"
 	// MaxRunShards limits the shards that one request to either path lists.
 	MaxRunShards = 256
+	// MaxJobSize limits the parameter "job" of RunPath.
+	MaxJobSize = 128
 )
 
 // The values of the parameter "action" of POST /v1/shards/run.
@@ -50,6 +52,10 @@ type RunResponse struct {
 // OpenRunsResponse is the body of GET /v1/shards/runs, oldest first.
 type OpenRunsResponse struct {
 	Runs []OpenRun `json:"runs"`
+	// FinishedJobs has the token's runs with a job that some listed shard has finished. Those are not in Runs.
+	FinishedJobs []OpenRun `json:"finished_jobs,omitempty"`
+	// RecordsJobs means that the cluster accepts the parameter "job", which needs wire.SafetyFormat.
+	RecordsJobs bool `json:"records_jobs,omitempty"`
 }
 
 // OpenRun describes a run in the ShardCount listed shards in which it is open.
@@ -63,6 +69,13 @@ type OpenRun struct {
 	RunCounts
 	// Refusal, unless empty, says why one of those shards accepts none of its keys.
 	Refusal string `json:"refusal,omitempty"`
+	// Job is the longest of the shards, and JobShardCount the number of shards that have all of it.
+	Job           string `json:"job,omitempty"`
+	JobShardCount int    `json:"job_shard_count,omitempty"`
+	// Fence is the least one that all of those shards accept.
+	Fence uint32 `json:"fence,omitempty"`
+	// OverlappingRuns names earlier runs of the same token that have stored keys since the start of this job.
+	OverlappingRuns []string `json:"overlapping_runs,omitempty"`
 }
 
 // ResolveRepeatedKeys returns a copy of entries in which each has the last value of its key. A run stores a key

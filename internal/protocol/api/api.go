@@ -51,7 +51,7 @@ type Operations interface {
 	Import(request ImportRequest, done func(ImportResult, error))
 	// UpdateImportRun starts, continues or ends the run that an Import names. The caller authorizes it.
 	UpdateImportRun(request ImportRunRequest, done func(ImportRunResult, error))
-	// ListOpenImports returns the runs that are open in any of shards, oldest first. The caller authorizes it.
+	// ListOpenImports returns the open runs and the finished jobs of shards, oldest first. The caller authorizes it.
 	ListOpenImports(shards []wire.ShardID, done func([]OpenImport, error))
 	// ProbeDiskSpace stores and deletes one object, and reports whether too few disks had space for it.
 	ProbeDiskSpace(done func(isFull bool, err error))

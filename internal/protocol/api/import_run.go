@@ -35,12 +35,20 @@ type ImportRunResult struct {
 	Counts        wire.ImportCounts
 }
 
-// OpenImport describes a run in the shards in which it is open.
+// OpenImport describes a run in the ShardCount shards in which it is open, and with a Job also in those that have finished it.
 type OpenImport struct {
 	ID         wire.WriteID
 	Token      wire.TokenTag
 	ShardCount int
 	Counts     wire.ImportCounts
-	// Refusal, unless nil, says why one of those shards accepts none of its keys.
+	// Refusal, unless nil, says why one of those shards accepts none of its keys, or may have lost those of a finished run.
 	Refusal error
+	// IsFinished means that some shard has finished the run.
+	IsFinished bool
+	// Job is the longest of the shards, and JobShardCount the number of shards that have all of it.
+	Job           string
+	JobShardCount int
+	// Fence is the greatest wire.ImportRun.MinFence, and OverlappingRuns has each distinct wire.ImportRun.OverlappingRun.
+	Fence           wire.ImportFence
+	OverlappingRuns []wire.WriteID
 }

@@ -19,6 +19,8 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 	case s.IsRestoring():
 		// The version counter and the keys of every run may still change.
 		return wire.Result{Status: wire.StatusRestoring}
+	case command.Job != "" && !s.imports.ExtendJob(command.ID, command.Job):
+		return wire.Result{Status: wire.StatusImportEnded}
 	}
 	switch now := s.Metadata.WriteIDTime; command.Action {
 	case wire.ImportRetainTombstones:
@@ -77,7 +79,7 @@ func (s *State) startImport(command *wire.ImportCommand, token wire.TokenTag) wi
 		return wire.StatusFull
 	}
 	counter, now := s.Metadata.Version, s.Metadata.WriteIDTime
-	run := wire.ImportRun{ID: command.ID, Token: token, StartVersion: counter, IsTransient: command.IsTransient}
+	run := wire.ImportRun{ID: command.ID, Token: token, StartVersion: counter, IsTransient: command.IsTransient, Job: command.Job}
 	for _, id := range command.PreviousIDs {
 		previous, wasOpen := s.endImport(id)
 		switch recorded, _ := s.findResult(scopeWriteID(id, "")); {
@@ -152,6 +154,7 @@ func (s *State) recordImportSwap(swap *wire.Swap) {
 		s.imports.RecordRestore(s.Metadata.Version, swap.ImportCounts.CreatedCount+swap.ImportCounts.OverwrittenCount > 0)
 	} else {
 		s.imports.RenewRun(swap.ImportRun, swap.ImportCounts, s.Metadata.WriteIDTime)
+		s.imports.RecordOverlap(swap.ImportRun)
 	}
 }
 
@@ -159,7 +162,9 @@ func (s *State) recordImportSwap(swap *wire.Swap) {
 func (s *State) GetRequestedView(request *wire.ViewRequest) *wire.View {
 	view := s.GetView(request.Key, 1, request.AfterVersion)
 	if request.ListsImports {
-		view.Imports = s.imports.ListOpenRuns()
+		if view.Imports = s.imports.ListOpenRuns(); request.ListsFinishedJobs {
+			view.Imports = append(view.Imports, s.imports.ListFinishedJobs()...)
+		}
 	} else if request.ImportRun != (wire.WriteID{}) {
 		view.Imports = []wire.ImportView{s.imports.GetRunView(request, view.End)}
 	}

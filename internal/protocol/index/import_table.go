@@ -2,6 +2,7 @@ package index
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -124,6 +125,43 @@ func (t *ImportTable) ListOpenRuns() (views []wire.ImportView) {
 	return views
 }
 
+// ListFinishedJobs returns each finished run that has a job, with the status of FindRun.
+func (t *ImportTable) ListFinishedJobs() (views []wire.ImportView) {
+	for _, run := range t.header.FinishedRuns {
+		if _, status := t.FindRun(run.ID); run.Job != "" {
+			views = append(views, wire.ImportView{Run: run, Status: status, IsFinished: true})
+		}
+	}
+	return views
+}
+
+// ExtendJob makes job that of the open run id, if it starts with the current one. It returns false if neither starts with
+// the other, so two processes never record different inputs for one run, and a delayed command has no effect.
+func (t *ImportTable) ExtendJob(id wire.WriteID, job string) bool {
+	isCompatible := true
+	t.updateOpenRun(id, func(run *wire.ImportRun) {
+		if strings.HasPrefix(job, run.Job) {
+			run.Job = job
+		}
+		isCompatible = strings.HasPrefix(run.Job, job)
+	})
+	return isCompatible
+}
+
+// RecordOverlap follows a swap of the open run id, and sets wire.ImportRun.OverlappingRun.
+func (t *ImportTable) RecordOverlap(id wire.WriteID) {
+	runs := t.header.OpenRuns
+	index := findRunIndex(runs, id)
+	if index < 0 || runs[index].IsTransient {
+		return
+	}
+	for _, later := range runs[index+1:] {
+		if later.Job != "" && later.Token == runs[index].Token && later.OverlappingRun != id {
+			t.updateOpenRun(later.ID, func(run *wire.ImportRun) { run.OverlappingRun = id })
+		}
+	}
+}
+
 // AddRun opens run, whose ID must be new. counter is the shard's version counter.
 func (t *ImportTable) AddRun(run wire.ImportRun, counter wire.Version, now wire.Timestamp) wire.Status {
 	ownCount := 0
@@ -178,10 +216,24 @@ func (t *ImportTable) RemoveRun(id wire.WriteID) (run wire.ImportRun, wasOpen bo
 	return run, true
 }
 
-// AddFinishedRun takes a result of RemoveRun. The run that it displaces is StatusImportUnknown, which is safe.
+// AddFinishedRun takes a result of RemoveRun. The run that it displaces is StatusImportUnknown, which is safe. Once any has
+// a job, that is the oldest run of the token with the most, so that no token makes the shard forget the few jobs of another.
 func (t *ImportTable) AddFinishedRun(run wire.ImportRun) {
-	runs := append(slices.Clip(t.header.FinishedRuns), run)
-	t.header.FinishedRuns = runs[max(0, len(runs)-maxFinishedImportCount):]
+	runs := append(slices.Clone(t.header.FinishedRuns), run)
+	if len(runs) > maxFinishedImportCount {
+		displacedIndex, runCounts, hasJobs := 0, map[wire.TokenTag]int{}, false
+		for _, finished := range runs {
+			runCounts[finished.Token]++
+			hasJobs = hasJobs || finished.Job != ""
+		}
+		for index, finished := range runs {
+			if hasJobs && runCounts[finished.Token] > runCounts[runs[displacedIndex].Token] {
+				displacedIndex = index
+			}
+		}
+		runs = slices.Delete(runs, displacedIndex, displacedIndex+1)
+	}
+	t.header.FinishedRuns = runs
 }
 
 // SuspendRuns stops each open run until ResumeRun, so that no process continues across a restore unasked.

@@ -33,6 +33,10 @@ type Importer struct {
 
 // UpdateImportRun implements api.Operations.
 func (i *Importer) UpdateImportRun(request api.ImportRunRequest, done func(api.ImportRunResult, error)) {
+	if wire.GetRequiredFormat(&request.Command) > i.Maintainer.endpoint.GetActiveFormat() {
+		done(api.ImportRunResult{}, api.ErrUnavailable)
+		return
+	}
 	i.RecordWriteIDLead(append([]wire.WriteID{request.Command.ID}, request.Command.PreviousIDs...), func(err error) {
 		if err != nil {
 			done(api.ImportRunResult{}, err)
@@ -73,23 +77,42 @@ func (i *Importer) ListOpenImports(shards []wire.ShardID, done func([]api.OpenIm
 	m, imports := i.Maintainer, map[wire.WriteID]api.OpenImport{}
 	rpc.RunParallel(len(shards), importParallelism, func(position int, done func(error)) {
 		shard, request := shards[position], wire.ViewRequest{ListsImports: true, AfterVersion: math.MaxUint64}
+		request.ListsFinishedJobs = m.endpoint.GetActiveFormat() >= wire.SafetyFormat
 		m.groups.RequestView(shard, request, m.newOperation(shard).Deadline, func(view *wire.View, err error) {
 			if err != nil {
 				done(err)
 				return
 			}
 			for _, open := range view.Imports {
-				total := imports[open.Run.ID]
-				imports[open.Run.ID] = api.OpenImport{
-					ID: open.Run.ID, Token: open.Run.Token, ShardCount: total.ShardCount + 1, Counts: total.Counts.Add(open.Run.Counts),
-					Refusal: cmp.Or(total.Refusal, getImportError(shard, open.Status)),
-				}
+				imports[open.Run.ID] = addImportView(imports[open.Run.ID], shard, open)
 			}
 			done(nil)
 		})
 	}, func(err error) {
 		done(slices.SortedFunc(maps.Values(imports), func(first, second api.OpenImport) int { return bytes.Compare(first.ID[:], second.ID[:]) }), err)
 	})
+}
+
+// addImportView adds to total what shard knows of the same run.
+func addImportView(total api.OpenImport, shard wire.ShardID, view wire.ImportView) api.OpenImport {
+	run := view.Run
+	total.ID, total.Token, total.Counts, total.Fence = run.ID, run.Token, total.Counts.Add(run.Counts), max(total.Fence, run.MinFence)
+	if total.IsFinished = total.IsFinished || view.IsFinished; !view.IsFinished {
+		total.ShardCount++
+	}
+	if view.Status != wire.StatusImportEnded {
+		total.Refusal = cmp.Or(total.Refusal, getImportError(shard, view.Status))
+	}
+	if run.Job > total.Job {
+		total.Job, total.JobShardCount = run.Job, 0
+	}
+	if run.Job != "" && run.Job == total.Job {
+		total.JobShardCount++
+	}
+	if run.OverlappingRun != (wire.WriteID{}) && !slices.Contains(total.OverlappingRuns, run.OverlappingRun) {
+		total.OverlappingRuns = append(total.OverlappingRuns, run.OverlappingRun)
+	}
+	return total
 }
 
 var importErrors = map[wire.Status]error{

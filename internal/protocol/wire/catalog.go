@@ -163,6 +163,8 @@ type Settings struct {
 	ToleratesZoneLoss bool
 	// FeedRetention is how long the change feed keeps a change. Zero selects DefaultFeedRetention.
 	FeedRetention time.Duration
+	// RelayoutJob, unless empty, identifies the unfinished command that waits for the relayout of RelayoutVersion.
+	RelayoutJob string `format:"8"`
 }
 
 // Genesis is the content of the cluster file: the initial catalog and the constants of a cluster.

@@ -16,6 +16,7 @@ const (
 	FirstRollingFormat = 7
 
 	// SafetyFormat changes the rules that could lose a write or serve an old value:
+	//   - An import run and a relayout record their job, so that a repeated command continues it.
 	SafetyFormat = 8
 
 	// ReleaseFormat is the newest format of a build without the tag nextformat. That tag adds one, in nextformat.go.

@@ -40,6 +40,8 @@ type ImportCommand struct {
 	MaxVersion Version
 	// AttemptDigest, unless zero, is equal in all attempts of a request that is its own run.
 	AttemptDigest uint64
+	// Job, unless empty, extends ImportRun.Job. It is for ImportStart, ImportResume and ImportRenew.
+	Job string `format:"8"`
 }
 
 // ImportCounts counts stored keys. CreatedCount of them were absent, and OverwrittenCount had another value.
@@ -68,6 +70,11 @@ type ImportRun struct {
 	IsSuspended bool
 	// MinFence is the least fence whose swaps the run accepts.
 	MinFence ImportFence
+	// Job is a client's record of the command that uses the run. It changes only by appending.
+	Job string `format:"8"`
+	// OverlappingRun, which only a run with a Job has, is the last run that has stored keys since this one started, among
+	// the earlier ones of the same token that are not transient.
+	OverlappingRun WriteID `format:"8"`
 }
 
 // ImportTable is the part of index.ImportTable that has a bounded size.

@@ -124,6 +124,8 @@ type ViewRequest struct {
 	LastImportKey string
 	// ListsImports asks instead for the Run and the Status of each open one.
 	ListsImports bool
+	// ListsFinishedJobs adds to those the finished runs that have a Job.
+	ListsFinishedJobs bool `format:"8"`
 }
 
 // ImportView describes an import run, and says which keys of a View it must skip.
@@ -135,6 +137,8 @@ type ImportView struct {
 	RestoredVersion Version
 	// DeletedKeys lists the keys that were deleted after Run.StartVersion, in ascending order.
 	DeletedKeys []string
+	// IsFinished marks the runs of ViewRequest.ListsFinishedJobs.
+	IsFinished bool `format:"8"`
 }
 
 // View is a snapshot of the key range of consecutive pages.

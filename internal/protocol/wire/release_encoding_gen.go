@@ -10,6 +10,862 @@ func isZero[Field comparable](field Field) bool { return field == *new(Field) }
 
 func setZero[Field any](field *Field) { *field = *new(Field) }
 
+// marshal8Fields omits any later fields
+func (z *ImportCommand) marshal8Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendUint8(o, uint8(z.Action))
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendUint32(o, uint32(z.Fence))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PreviousIDs)))
+	for za0002 := range z.PreviousIDs {
+		o = msgp.AppendBytes(o, (z.PreviousIDs[za0002])[:])
+	}
+	o = msgp.AppendBool(o, z.IsTransient)
+	o = msgp.AppendUint64(o, uint64(z.MaxVersion))
+	o = msgp.AppendUint64(o, z.AttemptDigest)
+	o = msgp.AppendString(o, z.Job)
+	return
+}
+
+// marshal7Fields omits any later fields
+func (z *ImportCommand) marshal7Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendUint8(o, uint8(z.Action))
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendUint32(o, uint32(z.Fence))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PreviousIDs)))
+	for za0002 := range z.PreviousIDs {
+		o = msgp.AppendBytes(o, (z.PreviousIDs[za0002])[:])
+	}
+	o = msgp.AppendBool(o, z.IsTransient)
+	o = msgp.AppendUint64(o, uint64(z.MaxVersion))
+	o = msgp.AppendUint64(o, z.AttemptDigest)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ImportCommand) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.Job):
+		return z.marshal8Fields(b)
+	default:
+		return z.marshal7Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.Job)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Action")
+				return
+			}
+			z.Action = ImportAction(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence")
+				return
+			}
+			z.Fence = ImportFence(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PreviousIDs")
+			return
+		}
+		if cap(z.PreviousIDs) >= int(zb0004) {
+			z.PreviousIDs = (z.PreviousIDs)[:zb0004]
+		} else {
+			z.PreviousIDs = make([]WriteID, zb0004)
+		}
+		for za0002 := range z.PreviousIDs {
+			bts, err = msgp.ReadExactBytes(bts, (z.PreviousIDs[za0002])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "PreviousIDs", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsTransient, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsTransient")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxVersion")
+				return
+			}
+			z.MaxVersion = Version(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AttemptDigest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AttemptDigest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Job, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Job")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ImportCommand) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Job)
+	return
+}
+
+// marshal10Fields omits any later fields
+func (z *ImportRun) marshal10Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 10
+	o = append(o, 0x9a)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendUint64(o, uint64(z.Token))
+	o = msgp.AppendUint64(o, uint64(z.StartVersion))
+	o = msgp.AppendInt64(o, int64(z.RenewedAt))
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.Counts.StoredCount)
+	o = msgp.AppendInt(o, z.Counts.CreatedCount)
+	o = msgp.AppendInt(o, z.Counts.OverwrittenCount)
+	o = msgp.AppendBool(o, z.IsTransient)
+	o = msgp.AppendBool(o, z.IsSuspended)
+	o = msgp.AppendUint32(o, uint32(z.MinFence))
+	o = msgp.AppendString(o, z.Job)
+	o = msgp.AppendBytes(o, (z.OverlappingRun)[:])
+	return
+}
+
+// marshal8Fields omits any later fields
+func (z *ImportRun) marshal8Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendUint64(o, uint64(z.Token))
+	o = msgp.AppendUint64(o, uint64(z.StartVersion))
+	o = msgp.AppendInt64(o, int64(z.RenewedAt))
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.Counts.StoredCount)
+	o = msgp.AppendInt(o, z.Counts.CreatedCount)
+	o = msgp.AppendInt(o, z.Counts.OverwrittenCount)
+	o = msgp.AppendBool(o, z.IsTransient)
+	o = msgp.AppendBool(o, z.IsSuspended)
+	o = msgp.AppendUint32(o, uint32(z.MinFence))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ImportRun) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.Job), !isZero(z.OverlappingRun):
+		return z.marshal10Fields(b)
+	default:
+		return z.marshal8Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.Job)
+	setZero(&z.OverlappingRun)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+			z.Token = TokenTag(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StartVersion")
+				return
+			}
+			z.StartVersion = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RenewedAt")
+				return
+			}
+			z.RenewedAt = Timestamp(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Counts")
+			return
+		}
+		for zb0005 > 0 {
+			z.Counts.StoredCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counts", "StoredCount")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.Counts.CreatedCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counts", "CreatedCount")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.Counts.OverwrittenCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counts", "OverwrittenCount")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsTransient, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsTransient")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsSuspended, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSuspended")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MinFence")
+				return
+			}
+			z.MinFence = ImportFence(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Job, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Job")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.OverlappingRun)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "OverlappingRun")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ImportRun) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Job) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	return
+}
+
+// marshal5Fields omits any later fields
+func (z *ImportView) marshal5Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Run.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Run")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Status))
+	o = msgp.AppendUint64(o, uint64(z.RestoredVersion))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DeletedKeys)))
+	for za0001 := range z.DeletedKeys {
+		o = msgp.AppendString(o, z.DeletedKeys[za0001])
+	}
+	o = msgp.AppendBool(o, z.IsFinished)
+	return
+}
+
+// marshal4Fields omits any later fields
+func (z *ImportView) marshal4Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Run.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Run")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Status))
+	o = msgp.AppendUint64(o, uint64(z.RestoredVersion))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DeletedKeys)))
+	for za0001 := range z.DeletedKeys {
+		o = msgp.AppendString(o, z.DeletedKeys[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ImportView) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.IsFinished):
+		return z.marshal5Fields(b)
+	default:
+		return z.marshal4Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportView) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.IsFinished)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Run.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Run")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Status")
+				return
+			}
+			z.Status = Status(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoredVersion")
+				return
+			}
+			z.RestoredVersion = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletedKeys")
+			return
+		}
+		if cap(z.DeletedKeys) >= int(zb0004) {
+			z.DeletedKeys = (z.DeletedKeys)[:zb0004]
+		} else {
+			z.DeletedKeys = make([]string, zb0004)
+		}
+		for za0001 := range z.DeletedKeys {
+			z.DeletedKeys[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeletedKeys", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFinished, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFinished")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ImportView) Msgsize() (s int) {
+	s = 1 + z.Run.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.DeletedKeys {
+		s += msgp.StringPrefixSize + len(z.DeletedKeys[za0001])
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// marshal22Fields omits any later fields
+func (z *Settings) marshal22Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
+	o = msgp.AppendDuration(o, z.EpochDuration)
+	o = msgp.AppendDuration(o, z.RelocationPeriod)
+	o = msgp.AppendBool(o, z.IsRelocationPaused)
+	o = msgp.AppendInt64(o, int64(z.RotateBefore))
+	o = msgp.AppendInt64(o, int64(z.RelocateBefore))
+	o = msgp.AppendString(o, z.RelocatePrefix)
+	o = msgp.AppendInt64(o, int64(z.RepairBefore))
+	o = msgp.AppendString(o, string(z.FirstPrefixes))
+	o = msgp.AppendInt(o, z.GrowthBaseCount)
+	o = msgp.AppendInt64(o, int64(z.GrowthStartedAt))
+	o = msgp.AppendUint64(o, uint64(z.RotationVersion))
+	o = msgp.AppendUint64(o, uint64(z.RelocationVersion))
+	o = msgp.AppendUint64(o, uint64(z.RelayoutVersion))
+	o = msgp.AppendInt64(o, int64(z.RelayoutCutoff))
+	o = msgp.AppendInt64(o, z.Reserved)
+	o = msgp.AppendUint64(o, uint64(z.PrefixVersion))
+	o = msgp.AppendArrayHeader(o, uint32(15))
+	for za0001 := range z.EarlierCutoffs {
+		o = msgp.AppendInt64(o, int64(z.EarlierCutoffs[za0001]))
+	}
+	o = msgp.AppendUint8(o, uint8(z.Format))
+	o = msgp.AppendUint8(o, z.BlockedPercent)
+	o = msgp.AppendBool(o, z.ToleratesZoneLoss)
+	o = msgp.AppendDuration(o, z.FeedRetention)
+	o = msgp.AppendString(o, z.RelayoutJob)
+	return
+}
+
+// marshal21Fields omits any later fields
+func (z *Settings) marshal21Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
+	o = msgp.AppendDuration(o, z.EpochDuration)
+	o = msgp.AppendDuration(o, z.RelocationPeriod)
+	o = msgp.AppendBool(o, z.IsRelocationPaused)
+	o = msgp.AppendInt64(o, int64(z.RotateBefore))
+	o = msgp.AppendInt64(o, int64(z.RelocateBefore))
+	o = msgp.AppendString(o, z.RelocatePrefix)
+	o = msgp.AppendInt64(o, int64(z.RepairBefore))
+	o = msgp.AppendString(o, string(z.FirstPrefixes))
+	o = msgp.AppendInt(o, z.GrowthBaseCount)
+	o = msgp.AppendInt64(o, int64(z.GrowthStartedAt))
+	o = msgp.AppendUint64(o, uint64(z.RotationVersion))
+	o = msgp.AppendUint64(o, uint64(z.RelocationVersion))
+	o = msgp.AppendUint64(o, uint64(z.RelayoutVersion))
+	o = msgp.AppendInt64(o, int64(z.RelayoutCutoff))
+	o = msgp.AppendInt64(o, z.Reserved)
+	o = msgp.AppendUint64(o, uint64(z.PrefixVersion))
+	o = msgp.AppendArrayHeader(o, uint32(15))
+	for za0001 := range z.EarlierCutoffs {
+		o = msgp.AppendInt64(o, int64(z.EarlierCutoffs[za0001]))
+	}
+	o = msgp.AppendUint8(o, uint8(z.Format))
+	o = msgp.AppendUint8(o, z.BlockedPercent)
+	o = msgp.AppendBool(o, z.ToleratesZoneLoss)
+	o = msgp.AppendDuration(o, z.FeedRetention)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Settings) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.RelayoutJob):
+		return z.marshal22Fields(b)
+	default:
+		return z.marshal21Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.RelayoutJob)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.EpochDuration, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EpochDuration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RelocationPeriod, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RelocationPeriod")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRelocationPaused, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRelocationPaused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RotateBefore")
+				return
+			}
+			z.RotateBefore = Timestamp(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RelocateBefore")
+				return
+			}
+			z.RelocateBefore = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RelocatePrefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RelocatePrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RepairBefore")
+				return
+			}
+			z.RepairBefore = Timestamp(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstPrefixes")
+				return
+			}
+			z.FirstPrefixes = PrefixList(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GrowthBaseCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GrowthBaseCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 int64
+			zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GrowthStartedAt")
+				return
+			}
+			z.GrowthStartedAt = Timestamp(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RotationVersion")
+				return
+			}
+			z.RotationVersion = Version(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RelocationVersion")
+				return
+			}
+			z.RelocationVersion = Version(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0009 uint64
+			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RelayoutVersion")
+				return
+			}
+			z.RelayoutVersion = Version(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0010 int64
+			zb0010, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RelayoutCutoff")
+				return
+			}
+			z.RelayoutCutoff = Timestamp(zb0010)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Reserved, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0011 uint64
+			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PrefixVersion")
+				return
+			}
+			z.PrefixVersion = Version(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierCutoffs")
+			return
+		}
+		if zb0012 != uint32(15) {
+			err = msgp.ArrayError{Wanted: uint32(15), Got: zb0012}
+			return
+		}
+		for za0001 := range z.EarlierCutoffs {
+			{
+				var zb0013 int64
+				zb0013, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierCutoffs", za0001)
+					return
+				}
+				z.EarlierCutoffs[za0001] = Timestamp(zb0013)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0014 uint8
+			zb0014, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
+			z.Format = Format(zb0014)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BlockedPercent, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BlockedPercent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ToleratesZoneLoss, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ToleratesZoneLoss")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FeedRetention, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FeedRetention")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RelayoutJob, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RelayoutJob")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Settings) Msgsize() (s int) {
+	s = 3 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes)) + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (15 * (msgp.Int64Size)) + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize + msgp.StringPrefixSize + len(z.RelayoutJob)
+	return
+}
+
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardMetadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
@@ -579,6 +1435,155 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardStatus) Msgsize() (s int) {
 	s = 3 + msgp.Uint8Size + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize
+	return
+}
+
+// marshal8Fields omits any later fields
+func (z *ViewRequest) marshal8Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o = msgp.AppendString(o, z.Key)
+	o = msgp.AppendUint64(o, uint64(z.AfterVersion))
+	o = msgp.AppendBytes(o, (z.ImportRun)[:])
+	o = msgp.AppendUint32(o, uint32(z.ImportFence))
+	o = msgp.AppendString(o, z.LastImportKey)
+	o = msgp.AppendBool(o, z.ListsImports)
+	o = msgp.AppendBool(o, z.ListsFinishedJobs)
+	return
+}
+
+// marshal7Fields omits any later fields
+func (z *ViewRequest) marshal7Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o = msgp.AppendString(o, z.Key)
+	o = msgp.AppendUint64(o, uint64(z.AfterVersion))
+	o = msgp.AppendBytes(o, (z.ImportRun)[:])
+	o = msgp.AppendUint32(o, uint32(z.ImportFence))
+	o = msgp.AppendString(o, z.LastImportKey)
+	o = msgp.AppendBool(o, z.ListsImports)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ViewRequest) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.ListsFinishedJobs):
+		return z.marshal8Fields(b)
+	default:
+		return z.marshal7Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ViewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.ListsFinishedJobs)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Group.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AfterVersion")
+				return
+			}
+			z.AfterVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.ImportRun)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ImportRun")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportFence")
+				return
+			}
+			z.ImportFence = ImportFence(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LastImportKey, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastImportKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ListsImports, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListsImports")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ListsFinishedJobs, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListsFinishedJobs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ViewRequest) Msgsize() (s int) {
+	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.LastImportKey) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

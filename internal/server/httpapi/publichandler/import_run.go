@@ -37,6 +37,9 @@ func (handler *Handler) serveRun(request *listener.Request, token wire.Token, qu
 	command := wire.ImportCommand{
 		Action: wire.ImportStart, ID: query.getRunID(), Fence: query.getFence(), MaxVersion: query.getMaxVersion(), IsTransient: query.getBoolean("transient"),
 	}
+	if command.Job = query.values.Get("job"); len(command.Job) > publicapi.MaxJobSize {
+		query.recordMalformed("job must have at most %d bytes", publicapi.MaxJobSize)
+	}
 	if command.Fence != 0 {
 		command.Action = wire.ImportResume
 	}
@@ -71,19 +74,28 @@ func (handler *Handler) serveRun(request *listener.Request, token wire.Token, qu
 func (handler *Handler) serveOpenRuns(_ *listener.Request, token wire.Token, query *queryParameters) listener.Response {
 	seesAllRuns := token.Roles&wire.RoleAdmin != 0 && token.Prefix == ""
 	return handler.runAdmittedShardRequest(token, query, func(shards []wire.ShardID) (any, error) {
+		status, err := handler.node.GetCachedStatus()
+		if err != nil {
+			return nil, err
+		}
 		imports, err := nodeaccess.CallWithTimeout(handler.node, func(operations api.Operations, done func([]api.OpenImport, error)) {
 			operations.ListOpenImports(shards, done)
 		})
-		document := publicapi.OpenRunsResponse{Runs: []publicapi.OpenRun{}}
+		document := publicapi.OpenRunsResponse{Runs: []publicapi.OpenRun{}, RecordsJobs: status.Formats.Active >= wire.SafetyFormat}
 		for _, open := range imports {
 			run := publicapi.OpenRun{
 				ID: uuid.UUID(open.ID).String(), StartedAt: open.ID.GetTimestamp().ToTime().UTC(), IsOwn: open.Token == wire.GetTokenTag(token.Hash),
-				ShardCount: open.ShardCount, RunCounts: publicapi.RunCounts(open.Counts),
+				ShardCount: open.ShardCount, RunCounts: publicapi.RunCounts(open.Counts), Job: open.Job, JobShardCount: open.JobShardCount, Fence: uint32(open.Fence),
+			}
+			for _, id := range open.OverlappingRuns {
+				run.OverlappingRuns = append(run.OverlappingRuns, uuid.UUID(id).String())
 			}
 			if open.Refusal != nil {
 				run.Refusal = open.Refusal.Error()
 			}
-			if run.IsOwn || seesAllRuns {
+			if open.IsFinished && run.IsOwn {
+				document.FinishedJobs = append(document.FinishedJobs, run)
+			} else if open.ShardCount > 0 && (run.IsOwn || seesAllRuns) {
 				document.Runs = append(document.Runs, run)
 			}
 		}
