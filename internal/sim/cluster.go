@@ -68,6 +68,8 @@ type Cluster struct {
 	log        operationLog
 	// copySequences is nil if the disks start with copies, which no command has listed.
 	copySequences *copySequenceChecker
+	// deletions is nil before CheckDeletions.
+	deletions *deletionChecker
 	// followers is nil before StartFollowers.
 	followers *FollowerSet
 	consumers []*Consumer
@@ -249,6 +251,9 @@ func (c *Cluster) Start(id wire.NodeID) error {
 	observer.OnTransition = func(group wire.GroupAddress, previous wire.Checkpoint, command []byte, state *index.State) {
 		if c.copySequences != nil {
 			c.copySequences.checkCommand(command, state)
+		}
+		if c.deletions != nil {
+			c.deletions.checkState(state)
 		}
 		if c.oracle != nil {
 			started.diskHistory.entries = append(started.diskHistory.entries, c.oracle.recordEntry(group, previous, command, state))

@@ -38,7 +38,7 @@ func newCopySequenceChecker(cluster *Cluster) *copySequenceChecker {
 // IgnoreCopySequences ends the check of copy sequences, for a script that removes them from a command.
 func (c *Cluster) IgnoreCopySequences() { c.copySequences = nil }
 
-// observedDisk reports the copies of one node to the copySequenceChecker.
+// observedDisk reports the copies of one node to the copySequenceChecker and the deletionChecker.
 type observedDisk struct {
 	env.Disk
 	cluster *Cluster
@@ -46,6 +46,9 @@ type observedDisk struct {
 }
 
 func (d observedDisk) Write(mutations []env.Mutation, onDurable func()) {
+	if deletions := d.cluster.deletions; deletions != nil {
+		deletions.recordMutations(d.holder, mutations)
+	}
 	var state wire.HolderState
 	hasCopyAndState := len(mutations) == 2 && bytes.HasPrefix(mutations[0].Key, []byte(ObjectKeyPrefix)) && wire.DecodeDiskRecord(mutations[1].Value, &state) == nil
 	if c := d.cluster.copySequences; c != nil && hasCopyAndState {

@@ -21,6 +21,7 @@ const (
 	feedStream
 	followerRandomStream
 	consumerStream
+	repetitionStream
 )
 
 // From firstLargeBudgetSeed on, recent holds many records through rotations, snapshots and relocations. Such a
@@ -74,6 +75,9 @@ func drawScenario(seed uint64) scenario {
 	}
 	drawn.addFeed(simenv.NewRandom(seed, feedStream))
 	drawn.Config.Programs = drawPrograms(drawn.Config)
+	if isRepetitionSeed(seed) {
+		drawn.addRepetitions(random)
+	}
 	return drawn
 }
 

@@ -70,22 +70,16 @@ func RunSeed(seed uint64, options Options) (Report, error) {
 	config.Trace, config.TraceMessages = options.Trace, options.TraceMessages
 	cluster := NewCluster(config)
 	cluster.Logger.Info("scenario", "parameters", drawn)
+	if seed < firstPastBoundSeed || seed >= firstOperatorSeed {
+		cluster.CheckDeletions()
+	}
 	run := seedRun{
 		Cluster:  cluster,
 		scenario: drawn,
 		workload: startWorkload(cluster, drawn.Workload),
 		faults:   startFaultInjector(cluster, drawn.Faults),
 	}
-	run.faults.upgrader = startUpgrader(run.faults, drawn.FaultDuration)
-	run.startSeedFollowers()
-	run.startSeedConsumers()
-	phases := []func(){run.runFaultPhase, run.requireProgress, run.requireAdoption, run.readAllKeys, run.requireCurrentFollowers, run.requireEqualMirrors, run.waitForCalls}
-	if seed >= firstOperatorSeed {
-		phases[0] = run.runOperatorPhase
-	} else if seed >= firstPastBoundSeed {
-		phases = []func(){run.runPastBoundPhase, run.waitForCalls, run.requireConvergenceOrRefusal}
-	}
-	for _, runPhase := range phases {
+	for _, runPhase := range run.preparePhases() {
 		if cluster.GetFailure() == nil {
 			runPhase()
 		}
@@ -117,6 +111,24 @@ type seedRun struct {
 	scenario scenario
 	workload *workload
 	faults   *faultInjector
+}
+
+// preparePhases starts the remaining actors of the seed's family, and returns its phases.
+func (r *seedRun) preparePhases() []func() {
+	seed := r.Config.Seed
+	if isRepetitionSeed(seed) {
+		return r.listRepetitionPhases()
+	}
+	r.faults.upgrader = startUpgrader(r.faults, r.scenario.FaultDuration)
+	r.startSeedFollowers()
+	r.startSeedConsumers()
+	phases := []func(){r.runFaultPhase, r.requireProgress, r.requireAdoption, r.readAllKeys, r.requireCurrentFollowers, r.requireEqualMirrors, r.waitForCalls}
+	if seed >= firstOperatorSeed {
+		phases[0] = r.runOperatorPhase
+	} else if seed >= firstPastBoundSeed {
+		phases = []func(){r.runPastBoundPhase, r.waitForCalls, r.requireConvergenceOrRefusal}
+	}
+	return phases
 }
 
 // runFaultPhase extends the phase until it has the minimum coverage. Faults become rarer with each

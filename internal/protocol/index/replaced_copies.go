@@ -25,7 +25,7 @@ func (s *State) needsNewCopies(record *wire.Record) bool {
 func (s *State) replaceCopies(record *wire.Record, effect *Effect) {
 	previous := s.recent.StoreRecord(record)
 	effect.addSuperseded(previous)
-	if previous != nil && record.Value == nil && GetFreshValueSize(record) == 0 {
+	if (previous != nil || s.Metadata.Format >= wire.SafetyFormat) && record.Value == nil && GetFreshValueSize(record) == 0 {
 		page := *s.FindPage(record.Key)
 		page.Revision++
 		s.storePage(&page)

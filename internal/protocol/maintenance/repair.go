@@ -72,8 +72,7 @@ func (r *repair) repairObject(object *wire.Reference, done func(holders []wire.N
 		for _, sequence := range added {
 			holders = append(holders, sequence.Node)
 		}
-		counted := slices.DeleteFunc(slices.Clone(holders), func(holder wire.NodeID) bool { return !r.holderSet.HasNode(holder) })
-		if len(added) > 0 && r.holderSet.CountCopies(holders) == r.holderSet.TargetCount && !r.holderSet.NeedsOtherZone(counted) {
+		if counted := r.holderSet.SelectCountedHolders(holders); len(added) > 0 && r.holderSet.MayReplaceHolders(holders, counted) {
 			holders = counted
 		}
 		done(holders)
@@ -128,8 +127,8 @@ func subtractNodes(nodes, excluded []wire.NodeID) []wire.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node wire.NodeID) bool { return slices.Contains(excluded, node) })
 }
 
-// deriveSubstitutes returns substitutes under which every value has as many copies as after its change, and lists no
-// node without one. They exist if the values took their new holders from candidates in order.
+// deriveSubstitutes returns substitutes under which every value has as many copies as after its change, keeps the holders
+// that it needs, and lists no node without a copy. They exist if the values took their new holders from candidates in order.
 func deriveSubstitutes(changes []holderChange, candidates []wire.NodeID, holderSet *placement.HolderSet) (_ wire.Substitutes, exists bool) {
 	compareCandidates := func(first, second wire.NodeID) int {
 		return slices.Index(candidates, first) - slices.Index(candidates, second)
@@ -152,6 +151,7 @@ func deriveSubstitutes(changes []holderChange, candidates []wire.NodeID, holderS
 	substitutes := wire.Substitutes(wire.NewHolders(slices.Concat(pairs...)))
 	return substitutes, !slices.ContainsFunc(changes, func(change holderChange) bool {
 		listed := substitutes.Apply(wire.NewHolders(change.before)).GetNodes()
-		return len(subtractNodes(listed, slices.Concat(change.before, change.after))) > 0 || holderSet.CountCopies(listed) < holderSet.CountCopies(change.after)
+		hasNodeWithoutCopy := len(subtractNodes(listed, slices.Concat(change.before, change.after))) > 0
+		return hasNodeWithoutCopy || holderSet.CountCopies(listed) < holderSet.CountCopies(change.after) || !holderSet.MayReplaceHolders(change.before, listed)
 	})
 }

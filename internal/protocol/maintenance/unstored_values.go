@@ -13,20 +13,21 @@ func (m *Maintainer) CollectUnstoredValues(state *index.State, records []wire.Re
 	}
 }
 
-// deleteUnlessCurrent requires a state in which the write of value is settled. Unless key has value there, it never will.
+// deleteUnlessCurrent requires a state in which the write of value is settled. Unless recent or the page of key refers to
+// value there, no later state will. A page keeps its value even behind a record in recent: before wire.SafetyFormat, a
+// delayed swap can remove that record. The swap that merges the record deletes the value.
 func (m *Maintainer) deleteUnlessCurrent(state *index.State, key string, value *wire.Reference, done func(error)) {
 	shard := state.Shard
-	compareRecord := func(current wire.Record, err error) {
-		if err == nil && !index.RefersTo(&current, value) {
+	if recent := state.FindRecent(key); recent != nil && index.RefersTo(recent, value) {
+		done(nil)
+		return
+	}
+	m.objects.FindRecord(m.newOperation(shard), state.FindPage(key), key, func(paged wire.Record, err error) {
+		if err == nil && !index.RefersTo(&paged, value) {
 			m.DeleteSuperseded(shard, value)
 		}
 		done(err)
-	}
-	if recent := state.FindRecent(key); recent != nil {
-		compareRecord(*recent, nil)
-	} else {
-		m.objects.FindRecord(m.newOperation(shard), state.FindPage(key), key, compareRecord)
-	}
+	})
 }
 
 func (m *Maintainer) handleReleaseValue(caller rpc.Caller, request *wire.ReleaseValueRequest) {

@@ -104,6 +104,21 @@ func (s *HolderSet) NeedsOtherZone(holders []wire.NodeID) bool {
 	return s.minOutsideCounts[zone] > 0 && s.countOutsideZone(holders, zone) == 0
 }
 
+// MayReplaceHolders reports whether a reference that lists before may list after instead. It may omit a holder only if
+// the copies that count reach TargetCount, and also suffice for a write. Absences lower only the first of these.
+func (s *HolderSet) MayReplaceHolders(before, after []wire.NodeID) bool {
+	if !slices.ContainsFunc(before, func(holder wire.NodeID) bool { return !slices.Contains(after, holder) }) {
+		return true
+	}
+	counted := s.SelectCountedHolders(after)
+	return s.CountCopies(counted) == s.TargetCount && len(counted) >= s.withAbsent.requiredCount && !s.NeedsOtherZone(counted)
+}
+
+// SelectCountedHolders returns the holders that are in the set.
+func (s *HolderSet) SelectCountedHolders(holders []wire.NodeID) []wire.NodeID {
+	return slices.DeleteFunc(slices.Clone(holders), func(holder wire.NodeID) bool { return !s.HasNode(holder) })
+}
+
 func (s *HolderSet) getZone(node wire.NodeID) uint16 {
 	if int(node) >= len(s.zones) {
 		return 0

@@ -97,8 +97,12 @@ func (s *Store) VerifySequence(shard wire.ShardID, committed uint64) (isBehind b
 		state.Sequence, state.firstSequence = committed, 0
 		s.SetNeedsRefill(shard, true)
 	}
-	if state.NeedsRefill && !state.isVerified {
-		state.pendingGap = replacementSequenceGap
+	if !state.isVerified {
+		// The disk may lack the AddedEpoch of an earlier process. The group that has just answered is no older than it.
+		state.AddedEpoch = max(state.AddedEpoch, s.directory.GetDescriptor(shard).Group.Epoch)
+		if state.NeedsRefill {
+			state.pendingGap = replacementSequenceGap
+		}
 	}
 	state.isVerified = true
 	for _, resume := range state.waitingPuts {

@@ -67,13 +67,18 @@ func (s *Store) handleLookup(caller rpc.Caller, request *wire.LookupRequest) {
 func (s *Store) handleDelete(caller rpc.Caller, notice *wire.DeleteNotice) {
 	mutations := make([]env.Mutation, 0, len(notice.Objects))
 	for _, deletion := range notice.Objects {
-		// A repair may have listed this holder since the notice was sent. The watermark collects the copy otherwise.
-		if object := deletion.Object; !deletion.IsUnlisted || s.directory.HasShard(object.Shard) && object.Epoch > s.shards[object.Shard].AddedEpoch {
+		if object := deletion.Object; !deletion.IsUnlisted || !s.mayBeListedByRepair(object) {
 			delete(s.unsyncedCopies, object)
 			mutations = append(mutations, env.Mutation{Kind: env.MutationDelete, Key: getDiskKey(object), DeletedSize: deletion.Size})
 		}
 	}
 	s.endpoint.WriteWithDeferredSync(mutations, deletionSyncDelay, func() { caller.Reply(&wire.Acknowledgement{}) })
+}
+
+// mayBeListedByRepair reports that this or an earlier process may have added a copy of object. The deletion of an unlisted
+// copy can arrive after that, so it is left to the watermark.
+func (s *Store) mayBeListedByRepair(object wire.ObjectID) bool {
+	return !s.directory.HasShard(object.Shard) || !s.shards[object.Shard].isVerified || object.Epoch <= s.shards[object.Shard].AddedEpoch
 }
 
 // EncodeCopy returns the disk record of a holder of the object.

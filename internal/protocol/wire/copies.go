@@ -29,7 +29,7 @@ type HolderState struct {
 	Sequence uint64
 	// NeedsRefill means that the disk may lack copies that references list.
 	NeedsRefill bool
-	// AddedEpoch is the greatest epoch of an object in an AddCopyRequest.
+	// AddedEpoch is at least the epoch of each object in an AddCopyRequest.
 	AddedEpoch Epoch
 }
 
