@@ -37,6 +37,10 @@ func (m *manifest) newBaseFile(directory, temporaryDirectory string, listed base
 		sharding: m.getSharding(), temporaryDirectory: temporaryDirectory,
 	}
 	file.addTerms = file.addBaseTerms
+	file.verifyContent = func(ctx context.Context) error {
+		_, err := file.visitEntries(ctx, "", func(client.Entry) error { return nil })
+		return err
+	}
 	return file
 }
 

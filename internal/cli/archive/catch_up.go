@@ -16,7 +16,7 @@ func (a *Archive) catchUp(ctx context.Context, source Source, prefix string) err
 	if a.manifest.Cursor == "" {
 		return nil
 	}
-	last := a.manifest.getLastPeriod()
+	last, checker := a.manifest.getLastPeriod(), newTimeChecker(&a.manifest, newReferenceClock(&a.manifest))
 	var segment segmentFile
 	var writer *segmentWriter
 	endSegment := func() (err error) {
@@ -27,7 +27,7 @@ func (a *Archive) catchUp(ctx context.Context, source Source, prefix string) err
 		return err
 	}
 	err := readUntilCaughtUp(ctx, source, a.manifest.Cursor, func(batch client.ChangeBatch) error {
-		a.manifest.Cursor, last.CompleteUntil = batch.Cursor, getLaterTime(last.CompleteUntil, batch.CompleteUntil)
+		a.manifest.Cursor, batch.Changes = batch.Cursor, checker.checkBatch(batch, last)
 		for index, change := range batch.Changes {
 			if !strings.HasPrefix(change.Key, prefix) {
 				continue

@@ -24,8 +24,8 @@ func (source ClusterSource) CreateBackup(ctx context.Context, path string) (back
 }
 
 // GetNewestWriteTime implements Source.
-func (source ClusterSource) GetNewestWriteTime(ctx context.Context) (time.Time, error) {
-	return backup.GetNewestWriteTime(ctx, source.Cluster)
+func (source ClusterSource) GetNewestWriteTime(ctx context.Context, shard int) (time.Time, error) {
+	return source.Cluster.Client.GetNewestWriteTime(ctx, shard)
 }
 
 // ListTokens implements Source.

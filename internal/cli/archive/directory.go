@@ -69,6 +69,15 @@ func claimDirectory(directory string, sharding client.Sharding) (lock *os.File, 
 	return lock, nil
 }
 
+// checkLockFile returns an error unless the lock file of directory is still the one of lockInfo.
+func checkLockFile(directory string, lockInfo fs.FileInfo) error {
+	info, err := os.Stat(filepath.Join(directory, followerLockName))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(info, lockInfo) {
+		return fmt.Errorf("the directory %q or its %s was moved, deleted or replaced", directory, followerLockName)
+	}
+	return err
+}
+
 func checkDirectory(directory string, sharding client.Sharding) (isEmpty bool, _ error) {
 	loaded, err := loadManifest(directory)
 	if err == nil {

@@ -140,7 +140,7 @@ func (feed *fakeFeed) Next(ctx context.Context) (batch client.ChangeBatch, err e
 	batch = client.ChangeBatch{Changes: slices.Clone(c.log[feed.index:end]), Cursor: strconv.Itoa(end), IsCaughtUp: end == len(c.log)}
 	if feed.index = end; batch.IsCaughtUp {
 		batch.CompleteUntil, feed.nextPollAt = time.Now(), time.Now().Add(250*time.Millisecond)
-		batch.ShardsCompleteUntil = []time.Time{batch.CompleteUntil}
+		batch.ShardsCompleteUntil = slices.Repeat([]time.Time{batch.CompleteUntil}, testSharding.ShardCount)
 	}
 	return batch, nil
 }
@@ -179,7 +179,7 @@ func (c *fakeCluster) CreateBackup(_ context.Context, path string) (backup.Summa
 	return summary, os.WriteFile(path, file.Bytes(), 0o600)
 }
 
-func (c *fakeCluster) GetNewestWriteTime(context.Context) (newest time.Time, _ error) {
+func (c *fakeCluster) GetNewestWriteTime(context.Context, int) (newest time.Time, _ error) {
 	c.applyLocked(func() { newest = c.log[len(c.log)-1].Time })
 	return newest, nil
 }

@@ -29,6 +29,8 @@ type dataFile struct {
 	isActive bool
 	// addTerms verifies content, and generates its index.
 	addTerms func(ctx context.Context, content io.Reader, add addTermFunc) error
+	// verifyContent reads all of the file.
+	verifyContent func(ctx context.Context) error
 	// temporary and temporaryIndex replace the files at path for a segment that is not in the archive.
 	temporary, temporaryIndex *io.SectionReader
 }

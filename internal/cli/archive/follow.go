@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,9 +31,16 @@ const (
 	writeTimeCheckTimeout = 150 * time.Millisecond
 	// A base reads the whole cluster, so a failed one waits longer.
 	maxBaseRetryDelay = 30 * time.Minute
+	// A step of the cluster's clock is accepted once it has lasted for minClockStepDuration.
+	clockCheckInterval   = 10 * time.Second
+	minClockStepDuration = time.Minute
+	// readErrorTimeout is how long the active segment may be unreadable before the follower continues without it.
+	readErrorTimeout = time.Minute
+	// writeTimeParallelism bounds the concurrent requests of checkWriteTimes.
+	writeTimeParallelism = 16
 )
 
-// FollowOptions configure Follow. The functions are called concurrently.
+// FollowOptions configure Follow. The functions are called concurrently, and must not block.
 type FollowOptions struct {
 	// Retention is the period in which every point in time stays restorable.
 	Retention    time.Duration
@@ -49,12 +55,31 @@ type FollowOptions struct {
 type follower struct {
 	FollowOptions
 	source    Source
+	sharding  client.Sharding
 	directory string
+	lock      *os.File
 
 	isBaseRequested atomic.Bool
 	// The remaining fields outlive a session, so that a base that fills the disk is not repeated at once.
 	nextBaseAttemptAt time.Time
 	baseRetryDelay    time.Duration
+	// clock is nil before the first session.
+	clock *referenceClock
+	// steppedAt and unreadableAt are the starts of a clock's difference and of the active segment's read errors, or zero.
+	steppedAt, unreadableAt time.Time
+	// verifiedFiles is indexed by path.
+	verifiedFiles map[string]verifiedFile
+	hasFailed     bool
+}
+
+// clockStepError ends a session, whose base may have times from both sides of the step.
+type clockStepError struct {
+	// reading is the cluster time at the local time readAt.
+	reading, readAt time.Time
+}
+
+func (step clockStepError) Error() string {
+	return fmt.Sprintf("the cluster's clock has stepped to %s, and the archive continues with that time", FormatTime(step.reading))
 }
 
 // Follow maintains the archive in directory until ctx ends, and then returns nil. It retries after every error but a refused token and a successor cluster.
@@ -63,8 +88,8 @@ func Follow(ctx context.Context, source Source, sharding client.Sharding, direct
 	if err != nil {
 		return err
 	}
-	defer func() { _ = lock.Close() }() // It was only locked.
-	f := &follower{FollowOptions: options, source: source, directory: directory}
+	f := &follower{FollowOptions: options, source: source, sharding: sharding, directory: directory, lock: lock, verifiedFiles: map[string]verifiedFile{}}
+	defer func() { _ = f.lock.Close() }() // It was only locked.
 	f.isBaseRequested.Store(options.StartsWithBase)
 	ctx, cancel := context.WithCancel(ctx)
 	var reporter errgroup.Group
@@ -79,7 +104,7 @@ func Follow(ctx context.Context, source Source, sharding client.Sharding, direct
 		if isFinalError(err) {
 			return err
 		}
-		if time.Since(startedAt) > maxRetryDelay {
+		if f.hasFailed = true; time.Since(startedAt) > maxRetryDelay {
 			retryDelay = minRetryDelay
 		}
 		f.ReportEvent(fmt.Sprintf("Retrying in %v: %v", retryDelay, err))
@@ -131,13 +156,24 @@ func (f *follower) reportStatus() error {
 
 // runSession recovers the archive, and follows one period until an error.
 func (f *follower) runSession(ctx context.Context) error {
-	s, err := openStore(f.directory)
+	if err := f.renewClaim(); err != nil {
+		return err
+	}
+	s, err := openStore(f.directory, f.clock, f.ReportEvent)
 	if err != nil {
 		return err
 	}
 	defer s.close()
+	f.clock = s.clock
 	createReserve(f.directory)
-	if err := cmp.Or(s.prune(time.Now(), f.Retention), f.preparePeriod(ctx, s)); err != nil {
+	// A full disk ends a session before it prunes. Otherwise the feed does not wait for the verification that pruning needs.
+	if f.hasFailed {
+		err = f.pruneFiles(ctx, s)
+	}
+	if err == nil {
+		err = f.preparePeriod(ctx, s)
+	}
+	if err != nil {
 		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
@@ -145,43 +181,110 @@ func (f *follower) runSession(ctx context.Context) error {
 	group.Go(func() error {
 		return runPeriodically(groupContext, func() error { return f.writeDueBase(groupContext, s) })
 	})
-	group.Go(func() error { return f.maintainFiles(groupContext, s) })
+	group.Go(func() error {
+		return runPeriodically(groupContext, func() error { return f.maintainFiles(groupContext, s) })
+	})
+	group.Go(func() error { return f.detectClockStep(groupContext) })
 	group.Go(func() error { return f.recordTokens(groupContext) })
 	if err = group.Wait(); isLostCursor(err) {
 		return cmp.Or(s.endPeriod(describeLostCursor(err)), err)
 	}
 	f.checkWriteTimes(context.WithoutCancel(ctx), s, pollInterval)
-	return cmp.Or(err, s.commit())
+	commitError := s.commit()
+	if step, isStep := errors.AsType[clockStepError](err); isStep && commitError == nil {
+		commitError = s.acceptClockStep(step)
+	}
+	return cmp.Or(err, commitError)
 }
 
+// renewClaim locks the directory again if its path no longer leads to the locked one.
+func (f *follower) renewClaim() error {
+	if info, err := f.lock.Stat(); err == nil && checkLockFile(f.directory, info) == nil {
+		return nil
+	}
+	_ = f.lock.Close() // It was only locked.
+	lock, err := claimDirectory(f.directory, f.sharding)
+	if err == nil {
+		f.lock = lock
+	}
+	return err
+}
+
+// preparePeriod gives the store an active segment.
 func (f *follower) preparePeriod(ctx context.Context, s *store) error {
 	current := s.getManifest()
 	if current.Cursor != "" {
-		return nil
+		return f.resumePeriod(s)
 	}
-	cursor, startedAt, err := findFeedEnd(ctx, f.source)
-	if err == nil {
-		err = s.startPeriod(cursor, startedAt)
+	cursor, reading, err := findFeedEnd(ctx, f.source)
+	if err != nil {
+		return err
 	}
-	if err == nil && len(current.Periods) > 0 {
+	if len(current.Periods) == 0 {
+		f.clock.setTime(reading)
+	}
+	startedAt := f.clock.getUpperBound(reading)
+	if err = s.startPeriod(cursor, startedAt); err == nil && len(current.Periods) > 0 {
 		ended := current.getLastPeriod()
 		f.ReportEvent(Gap{From: ended.CompleteUntil, Until: startedAt, Cause: ended.EndCause}.String())
 	}
 	return err
 }
 
-// checkWriteTimes spares a restore into another cluster the wait for write IDs that could be ahead of the clock, and returns the
-// time of the next check. After a failure, a restore assumes the latest possible IDs.
-func (f *follower) checkWriteTimes(ctx context.Context, s *store, timeout time.Duration) (nextAt time.Time) {
-	if !s.hasUncheckedChanges() {
-		return time.Time{}
+func (f *follower) resumePeriod(s *store) error {
+	err := s.resumeActiveSegment()
+	if frames.IsReadError(err) {
+		if f.unreadableAt = cmp.Or(f.unreadableAt, time.Now()); time.Since(f.unreadableAt) < readErrorTimeout {
+			return err
+		}
 	}
+	if f.unreadableAt = (time.Time{}); err == nil {
+		return nil
+	}
+	f.ReportEvent(fmt.Sprintf("The changes continue in a new segment, with a new base: %v", err))
+	return s.restartPeriod(err.Error())
+}
+
+// detectClockStep returns a clockStepError once the cluster time has differed from the clock for minClockStepDuration.
+func (f *follower) detectClockStep(ctx context.Context) error {
+	for sleep(ctx, clockCheckInterval) == nil {
+		readContext, cancel := context.WithTimeout(ctx, clockTolerance/2)
+		_, reading, err := findFeedEnd(readContext, f.source)
+		switch cancel(); {
+		case err != nil: // copyFeed reports the errors of the feed.
+		case f.clock.isCurrent(reading):
+			f.steppedAt = time.Time{}
+		case f.steppedAt.IsZero():
+			f.steppedAt = time.Now()
+			f.ReportEvent(fmt.Sprintf("The cluster's time is %s, and should be %s. The archive keeps every change, but no new point in time.",
+				FormatTime(reading), FormatTime(f.clock.getTime())))
+		case time.Since(f.steppedAt) >= minClockStepDuration:
+			f.steppedAt = time.Time{}
+			return clockStepError{reading, time.Now()}
+		}
+	}
+	return ctx.Err()
+}
+
+// checkWriteTimes spares a restore the wait for write IDs that could be ahead of the clock, and returns the time of the next
+// check. For the changes of a shard that does not answer, a restore assumes the latest possible IDs.
+func (f *follower) checkWriteTimes(ctx context.Context, s *store, timeout time.Duration) (nextAt time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if newest, err := f.source.GetNewestWriteTime(ctx); err == nil {
-		s.setNewestWriteTime(newest)
+	shards := s.listUncheckedShards()
+	var group errgroup.Group
+	group.SetLimit(writeTimeParallelism)
+	for _, shard := range shards {
+		group.Go(func() error {
+			newest, err := f.source.GetNewestWriteTime(ctx, shard)
+			if err == nil {
+				s.setNewestWriteTime(shard, newest)
+			}
+			return err
+		})
 	}
-	return time.Now().Add(time.Duration(s.getManifest().ShardCount) * writeTimeRequestInterval)
+	_ = group.Wait() // The next check repeats the shards that failed.
+	return time.Now().Add(time.Duration(len(shards)) * writeTimeRequestInterval)
 }
 
 // copyFeed returns only with an error.
@@ -236,92 +339,58 @@ func (f *follower) copyBatch(ctx context.Context, feed Feed, s *store) error {
 func (f *follower) writeDueBase(ctx context.Context, s *store) error {
 	current := s.getManifest()
 	last := current.getLastPeriod()
-	isDue := len(last.Bases) == 0 || last.CompleteUntil.Sub(last.Bases[len(last.Bases)-1].FinishedAt) >= f.BaseInterval
+	// A base in the future has the time of a wrong clock.
+	usable := slices.DeleteFunc(current.listBaseRanges(f.directory, last, current.UnusableFiles), func(candidate baseRange) bool {
+		return !candidate.reachesEnd || candidate.FinishedAt.After(f.clock.getTime().Add(clockTolerance))
+	})
+	isDue := len(usable) == 0 || current.BaseError != "" || last.CompleteUntil.Sub(usable[len(usable)-1].FinishedAt) >= f.BaseInterval
 	if time.Now().Before(f.nextBaseAttemptAt) || !isDue && !f.isBaseRequested.Load() {
 		return nil
 	}
-	wasRequested := f.isBaseRequested.Swap(false)
-	segment, err := s.startSegment()
+	written, err := s.startBase()
 	if err != nil {
-		f.isBaseRequested.CompareAndSwap(false, wasRequested)
 		return err
 	}
 	f.ReportEvent("Writing a base.")
-	written, keyCount, err := f.writeBase(ctx, &current, segment)
+	keyCount, err := f.writeBase(ctx, &current, &written, len(usable) > 0)
 	if err == nil {
 		if err = s.addBase(written); err == nil {
 			f.baseRetryDelay = 0
+			f.isBaseRequested.Store(false)
 			f.ReportEvent(fmt.Sprintf("Saved a base of %d keys, which is complete at %s.", keyCount, FormatTime(written.FinishedAt)))
 			return nil
 		}
 	} else {
 		// After a failed addBase, only the next openStore knows whether the manifest lists the base.
-		err = errors.Join(err, removeDataFiles(f.directory, func(name string) bool { return name == getBaseName(segment) }))
+		err = errors.Join(err, removeDataFiles(f.directory, func(name string) bool { return name == getBaseName(written.Segment) }))
 	}
-	f.isBaseRequested.CompareAndSwap(false, wasRequested)
 	f.baseRetryDelay = min(max(2*f.baseRetryDelay, minRetryDelay), maxBaseRetryDelay)
-	if f.nextBaseAttemptAt = time.Now().Add(f.baseRetryDelay); ctx.Err() == nil {
-		f.ReportEvent(fmt.Sprintf("The base failed, and starts again in %v: %v", f.baseRetryDelay, err))
-	}
-	return nil
-}
-
-func (f *follower) writeBase(ctx context.Context, current *manifest, segment int) (_ base, keyCount int64, _ error) {
-	summary, err := f.source.CreateBackup(ctx, filepath.Join(f.directory, getBaseName(segment)))
-	if err != nil {
-		return base{}, 0, err
-	}
-	written := base{Segment: segment, SummaryStartedAt: summary.StartedAt}
-	// The summary's times are from this machine's clock.
-	if _, written.FinishedAt, err = findFeedEnd(ctx, f.source); err != nil {
-		return base{}, 0, err
-	}
-	return written, summary.KeyCount, current.newBaseFile(f.directory, f.directory, written).saveIndex(ctx)
-}
-
-// maintainFiles prunes, and builds the missing indexes. It looks at each file once.
-func (f *follower) maintainFiles(ctx context.Context, s *store) error {
-	isChecked := map[string]bool{}
-	return runPeriodically(ctx, func() error {
-		if err := s.prune(time.Now(), f.Retention); err != nil {
-			return err
-		}
-		current := s.getManifest()
-		files := slices.DeleteFunc(current.listFiles(f.directory), func(file *dataFile) bool { return file.isActive })
-		wasChecked := isChecked
-		isChecked = make(map[string]bool, len(files))
-		for _, file := range files {
-			if isChecked[file.path] = true; wasChecked[file.path] {
-				continue
-			}
-			if err := f.checkFile(ctx, file, &current); err != nil {
-				return err
-			}
-		}
+	if f.nextBaseAttemptAt = time.Now().Add(f.baseRetryDelay); ctx.Err() != nil {
 		return nil
-	})
+	}
+	f.ReportEvent(fmt.Sprintf("The base failed, and starts again in %v: %v", f.baseRetryDelay, err))
+	return s.updateCommitted(func(m *manifest) { m.BaseError = err.Error() })
 }
 
-// checkFile builds a missing index. It requests a base if the newest point in time needs file, and that is absent or damaged.
-func (f *follower) checkFile(ctx context.Context, file *dataFile, current *manifest) error {
-	_, err := os.Stat(file.path)
-	if err == nil && !file.hasIndexFile() {
-		err = file.saveIndex(ctx)
+// writeBase completes written. With hasEarlierBase it refuses an unversioned one, for which pruning would delete a better one.
+func (f *follower) writeBase(ctx context.Context, current *manifest, written *base, hasEarlierBase bool) (keyCount int64, _ error) {
+	path := filepath.Join(f.directory, getBaseName(written.Segment))
+	summary, err := f.source.CreateBackup(ctx, path)
+	if err != nil {
+		return 0, err
 	}
-	switch {
-	case err == nil || ctx.Err() != nil:
-		return ctx.Err()
-	case isDataLoss(err):
-		f.ReportEvent(fmt.Sprintf("A file of the archive is unusable: %v", err))
-		if bases := current.getLastPeriod().Bases; len(bases) > 0 && file.number >= bases[len(bases)-1].Segment {
-			f.isBaseRequested.Store(true)
-		}
-	default:
-		f.ReportEvent(fmt.Sprintf("An index is missing until the next start, which only slows reads: %v", err))
+	if summary.ShardVersions == nil && hasEarlierBase {
+		return 0, errors.New("it lacks shard_versions, because a shard did not commit within --timeout")
 	}
-	return nil
-}
-
-func isDataLoss(err error) bool {
-	return errors.Is(err, frames.ErrDamaged) || errors.Is(err, frames.ErrTruncated) || errors.Is(err, fs.ErrNotExist)
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0, err
+	}
+	// The summary's times are from this machine's clock.
+	_, reading, err := findFeedEnd(ctx, f.source)
+	if err != nil {
+		return 0, err
+	}
+	written.FinishedAt, written.SummaryStartedAt, written.Size = f.clock.getUpperBound(reading), summary.StartedAt, info.Size()
+	return summary.KeyCount, current.newBaseFile(f.directory, f.directory, *written).saveIndex(ctx)
 }

@@ -330,8 +330,9 @@ func TestSummaryBoundsWriteIDsThatWereNotChecked(t *testing.T) {
 		a.stopFollowing()
 		checkedAt := a.getStatus().CompleteUntil
 		a.write(newsroom, "key", "unchecked")
-		s, err := openStore(a.directory)
+		s, err := openStore(a.directory, nil, a.options.ReportEvent)
 		requireNoError(t, err)
+		requireNoError(t, s.resumeActiveSegment())
 		defer s.close()
 		requireNoError(t, errors.Join(s.addBatch(client.ChangeBatch{Changes: a.log[1:], Cursor: "2", CompleteUntil: time.Now()}), s.commit()))
 		for instant, isAhead := range map[time.Time]bool{checkedAt: false, {}: true} {

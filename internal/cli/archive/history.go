@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 )
@@ -45,7 +46,7 @@ func (a *Archive) VisitHistory(ctx context.Context, key string, visit func(Histo
 }
 
 func (a *Archive) visitBaseState(ctx context.Context, listed base, key string, visit func(HistoryEvent) error) error {
-	state := BaseState{FinishedAt: listed.FinishedAt, IsAbsent: true}
+	state := BaseState{FinishedAt: cmp.Or(listed.FinishedAt, listed.SummaryStartedAt), IsAbsent: true}
 	_, err := a.getBaseFile(listed).visitKeys(ctx, []string{key}, func(_ int, value []byte, _ location) {
 		state.IsAbsent, state.Value = false, bytes.Clone(value)
 	})

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,9 +45,19 @@ type manifest struct {
 	Periods []period `json:"periods"`
 	// Cursor continues the last period. It is empty if that has ended.
 	Cursor string `json:"cursor"`
-	// NewestWriteAt is at least the time in the ID of every write in the segments, apart from those since a nonzero UncheckedSince.
-	NewestWriteAt  time.Time `json:"newest_write_at,omitzero"`
-	UncheckedSince time.Time `json:"unchecked_since,omitzero"`
+	// NewestWriteAt is at least the time in the ID of every write in the segments, apart from those since their shard's
+	// time in UncheckedShards. Without AreTimesChecked, UncheckedSince has one such time for all shards.
+	NewestWriteAt   time.Time         `json:"newest_write_at,omitzero"`
+	UncheckedShards map[int]time.Time `json:"unchecked_shards,omitempty"`
+	UncheckedSince  time.Time         `json:"unchecked_since,omitzero"`
+	// AreTimesChecked is false only in the file of a follower without a referenceClock.
+	AreTimesChecked bool `json:"are_times_checked"`
+	// ClockOffset is the referenceClock less the wall clock of the follower's machine.
+	ClockOffset time.Duration `json:"clock_offset"`
+	// UnusableFiles has the error of each listed file that failed its last verification, by name.
+	UnusableFiles map[string]string `json:"unusable_files,omitempty"`
+	// BaseError is that of the last attempt to write a base.
+	BaseError string `json:"base_error,omitempty"`
 	// ArchivedCount counts all changes so far, also the pruned ones.
 	ArchivedCount int64 `json:"archived_count"`
 	IsPruned      bool  `json:"is_pruned,omitempty"`
@@ -56,8 +67,12 @@ type manifest struct {
 type period struct {
 	StartedAt     time.Time `json:"started_at"`
 	CompleteUntil time.Time `json:"complete_until"`
-	FirstSegment  int       `json:"first_segment"`
-	LastSegment   int       `json:"last_segment"`
+	// ConfirmedUntil is the last CompleteUntil that was current when it was read. A later one may be a wrong time of a backlog.
+	ConfirmedUntil time.Time `json:"confirmed_until"`
+	// UndatedRanges may have changes whose true times are unknown. It is sorted, and never modified in place.
+	UndatedRanges []TimeRange `json:"undated_ranges,omitempty"`
+	FirstSegment  int         `json:"first_segment"`
+	LastSegment   int         `json:"last_segment"`
 	// LastSize is the committed size of LastSegment. The other segments have an end frame.
 	LastSize int64  `json:"last_size"`
 	Bases    []base `json:"bases"`
@@ -67,8 +82,12 @@ type period struct {
 
 // base has each key's state at some instant between the start of Segment and FinishedAt.
 type base struct {
-	Segment    int       `json:"segment"`
+	Segment int `json:"segment"`
+	// FinishedAt is zero if correctUncheckedTimes has found it wrong.
 	FinishedAt time.Time `json:"finished_at"`
+	// SegmentStartedAt repeats the time in the header of Segment, and Size is that of the file. Both may be zero.
+	SegmentStartedAt time.Time `json:"segment_started_at,omitzero"`
+	Size             int64     `json:"size,omitempty"`
 	// SummaryStartedAt identifies the file.
 	SummaryStartedAt time.Time `json:"summary_started_at"`
 }
@@ -81,8 +100,27 @@ func (m *manifest) getLastPeriod() *period { return &m.Periods[len(m.Periods)-1]
 
 func (m *manifest) clone() manifest {
 	cloned := *m
-	cloned.Periods = slices.Clone(m.Periods)
+	cloned.Periods, cloned.UncheckedShards, cloned.UnusableFiles = slices.Clone(m.Periods), maps.Clone(m.UncheckedShards), maps.Clone(m.UnusableFiles)
 	return cloned
+}
+
+func (m *manifest) addUncheckedChange(shard int, changedAt time.Time) {
+	if m.UncheckedShards == nil {
+		m.UncheckedShards = map[int]time.Time{}
+	}
+	if since, exists := m.UncheckedShards[shard]; !exists || changedAt.Before(since) {
+		m.UncheckedShards[shard] = changedAt
+	}
+}
+
+// setFileError records the result of a verification. An empty message means that the file is intact.
+func (m *manifest) setFileError(name, message string) {
+	if m.UnusableFiles == nil {
+		m.UnusableFiles = map[string]string{}
+	}
+	if m.UnusableFiles[name] = message; message == "" {
+		delete(m.UnusableFiles, name)
+	}
 }
 
 // checkCluster returns an error for the archive of another cluster.
@@ -96,35 +134,11 @@ func (m *manifest) checkCluster(clusterID string) error {
 // findBase returns the newest base that had finished at instant.
 func (p *period) findBase(instant time.Time) (base, bool) {
 	for _, candidate := range slices.Backward(p.Bases) {
-		if !candidate.FinishedAt.After(instant) {
+		if !candidate.FinishedAt.IsZero() && !candidate.FinishedAt.After(instant) {
 			return candidate, true
 		}
 	}
 	return base{}, false
-}
-
-// isRestorable reports whether the segments reach the end of a base.
-func (p *period) isRestorable() bool {
-	_, exists := p.findBase(p.CompleteUntil)
-	return exists
-}
-
-// prune drops what no point in time from horizon on needs, and reports whether there was any. It keeps the newest restorable point.
-func (m *manifest) prune(horizon time.Time) (hasChanged bool) {
-	isRestorable := func(p period) bool { return p.isRestorable() }
-	for len(m.Periods) > 1 && m.Periods[0].CompleteUntil.Before(horizon) && slices.ContainsFunc(m.Periods[1:], isRestorable) {
-		m.Periods, hasChanged = m.Periods[1:], true
-	}
-	first := &m.Periods[0]
-	if first.CompleteUntil.Before(horizon) {
-		horizon = first.CompleteUntil
-	}
-	if kept, exists := first.findBase(horizon); exists && kept.Segment > first.FirstSegment {
-		first.Bases = first.Bases[slices.Index(first.Bases, kept):]
-		first.FirstSegment, first.StartedAt, hasChanged = kept.Segment, kept.FinishedAt, true
-	}
-	m.IsPruned = m.IsPruned || hasChanged
-	return hasChanged
 }
 
 // checksummedDocument is the content of a JSON file of the archive.
@@ -171,6 +185,9 @@ var errNotArchive = errors.New("not a shiftkv archive")
 func loadManifest(directory string) (loaded manifest, err error) {
 	if err = loadDocument(filepath.Join(directory, manifestName), &loaded); errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%q is %w: it has no %s", directory, errNotArchive, manifestName)
+	}
+	if err == nil && !loaded.AreTimesChecked {
+		loaded.correctUncheckedTimes(directory)
 	}
 	return loaded, err
 }

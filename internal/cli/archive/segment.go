@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -73,6 +74,8 @@ type segmentHeader struct {
 	Identity string `json:"identity"`
 	// CompleteUntil is that of the period before this segment.
 	CompleteUntil time.Time `json:"complete_until"`
+	// AreTimesChecked means that a timeChecker has accepted CompleteUntil and the times of the changes.
+	AreTimesChecked bool `json:"are_times_checked,omitempty"`
 }
 
 // segmentWriter appends changes to a segment. It is unusable after an error.
@@ -154,8 +157,10 @@ func newSegmentReader(file io.Reader, identity string, size int64) (*segmentRead
 	buffered := bufio.NewReader(file)
 	reader := &segmentReader{buffered: buffered, input: frames.NewReader(buffered, len(segmentMagic)), size: size}
 	magic := make([]byte, len(segmentMagic))
-	if _, err := io.ReadFull(buffered, magic); err != nil || string(magic) != segmentMagic {
-		return nil, errors.Join(fmt.Errorf("%w: the file does not start like a segment", frames.ErrDamaged), err)
+	if _, err := io.ReadFull(buffered, magic); frames.IsReadError(err) {
+		return nil, err
+	} else if string(magic) != segmentMagic {
+		return nil, fmt.Errorf("%w: the file does not start like a segment", frames.ErrDamaged)
 	}
 	frame, _, err := reader.input.ReadFrame()
 	if err != nil {
@@ -176,7 +181,7 @@ func (r *segmentReader) visitChanges(visit func(change Change, encoded []byte, o
 			return fmt.Errorf("at byte %d: %w", r.input.GetOffset(), err)
 		case string(frame) == string(endFrame) && r.size == 0:
 			if _, err := r.buffered.ReadByte(); !errors.Is(err, io.EOF) {
-				return errors.Join(fmt.Errorf("%w: the file continues after its end", frames.ErrDamaged), err)
+				return cmp.Or(err, fmt.Errorf("%w: the file continues after its end", frames.ErrDamaged))
 			}
 			return nil
 		case len(frame) == 0 || frame[0] != changesFrame:

@@ -17,6 +17,9 @@ type segmentFile struct{ *dataFile }
 func (m *manifest) newSegmentFile(directory string, number int) segmentFile {
 	segment := segmentFile{m.newDataFile(directory, getSegmentName(number), number)}
 	segment.addTerms = segment.addSegmentTerms
+	segment.verifyContent = func(ctx context.Context) error {
+		return segment.visitChanges(ctx, "", func(Change) error { return nil })
+	}
 	return segment
 }
 
@@ -87,11 +90,22 @@ func (f segmentFile) readHeader() (header segmentHeader, err error) {
 	return header, err
 }
 
-// visitChanges reads the changes of the keys that start with prefix, in each key's order. Without a prefix, it verifies the file.
+// visitChanges reads the changes of the keys that start with prefix, in the order of the feed. Without a prefix, it verifies the file.
 func (f segmentFile) visitChanges(ctx context.Context, prefix string, visit func(Change) error) error {
 	if prefix != "" {
 		return f.readIndexed(ctx, func(content io.ReaderAt, terms *index) error {
-			return visitIndexedChanges(content, terms, getTermPrefix(keyTerm, prefix), func(change Change, _ location) error { return visit(change) })
+			var encodedLocations [][]byte
+			termPrefix := getTermPrefix(keyTerm, prefix)
+			err := terms.visitTerms(termPrefix, termPrefix, func(_, value []byte) error {
+				encodedLocations = append(encodedLocations, bytes.Clone(value))
+				return nil
+			})
+			// A location starts with its offset, in big-endian order.
+			slices.SortFunc(encodedLocations, bytes.Compare)
+			for index := 0; index < len(encodedLocations) && err == nil; index++ {
+				err = visitIndexedChange(content, encodedLocations[index], func(change Change, _ location) error { return visit(change) })
+			}
+			return err
 		})
 	}
 	return f.readContent(func(content *io.SectionReader) error {

@@ -23,8 +23,8 @@ type Source interface {
 	OpenFeed(cursor string) (Feed, error)
 	// CreateBackup is backup.Create.
 	CreateBackup(ctx context.Context, path string) (backup.Summary, error)
-	// GetNewestWriteTime is backup.GetNewestWriteTime.
-	GetNewestWriteTime(ctx context.Context) (time.Time, error)
+	// GetNewestWriteTime returns a time that the ID of no saved write of shard exceeds.
+	GetNewestWriteTime(ctx context.Context, shard int) (time.Time, error)
 	// ListTokens returns the tokens that are not revoked.
 	ListTokens(ctx context.Context) (client.TokenSnapshot, error)
 	// NewTokenRefresher returns a form of ListTokens that is cheap to repeat, and keeps the file at path current.
@@ -33,6 +33,10 @@ type Source interface {
 
 // readUntilCaughtUp passes batches to visit, until they have every change that was acknowledged before the call.
 func readUntilCaughtUp(ctx context.Context, source Source, cursor string, visit func(client.ChangeBatch) error) error {
+	return readFeedUntil(ctx, source, cursor, func(batch client.ChangeBatch) (bool, error) { return batch.IsCaughtUp, visit(batch) })
+}
+
+func readFeedUntil(ctx context.Context, source Source, cursor string, visit func(client.ChangeBatch) (isLast bool, _ error)) error {
 	feed, err := source.OpenFeed(cursor)
 	if err != nil {
 		return err
@@ -40,18 +44,19 @@ func readUntilCaughtUp(ctx context.Context, source Source, cursor string, visit 
 	defer feed.Close()
 	for {
 		batch, err := feed.Next(ctx)
-		if err == nil {
-			err = visit(batch)
+		if err != nil {
+			return err
 		}
-		if err != nil || batch.IsCaughtUp {
+		if isLast, err := visit(batch); err != nil || isLast {
 			return err
 		}
 	}
 }
 
-// findFeedEnd returns a new cursor, and a cluster time that follows both the call and every change before that cursor.
+// findFeedEnd returns a new cursor, and an unchecked cluster time that follows both the call and every change before that cursor.
+// It waits until each shard has a time, and so a position: a node answers also while it does not know the cluster time.
 func findFeedEnd(ctx context.Context, source Source) (cursor string, instant time.Time, err error) {
-	err = readUntilCaughtUp(ctx, source, "", func(batch client.ChangeBatch) error {
+	err = readFeedUntil(ctx, source, "", func(batch client.ChangeBatch) (bool, error) {
 		cursor = batch.Cursor
 		for _, completeUntil := range batch.ShardsCompleteUntil {
 			instant = getLaterTime(instant, completeUntil)
@@ -59,9 +64,16 @@ func findFeedEnd(ctx context.Context, source Source) (cursor string, instant tim
 		for _, change := range batch.Changes {
 			instant = getLaterTime(instant, change.Time)
 		}
-		return nil
+		return batch.IsCaughtUp && !batch.CompleteUntil.IsZero(), nil
 	})
 	return cursor, instant, err
+}
+
+func getEarlierTime(first, second time.Time) time.Time {
+	if first.Before(second) {
+		return first.UTC()
+	}
+	return second.UTC()
 }
 
 func getLaterTime(first, second time.Time) time.Time {

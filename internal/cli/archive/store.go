@@ -1,18 +1,23 @@
 package archive
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
+	"github.com/jorvik-press/shiftkv/internal/cli/frames"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
@@ -20,34 +25,35 @@ import (
 // a failed write or sync leaves a file in an unknown state. The caller then opens it again, as after a crash.
 type store struct {
 	directory string
+	// lockInfo identifies the file that the follower has locked.
+	lockInfo fs.FileInfo
 
 	mutex sync.Mutex
 	// pending includes the changes since the last commit.
 	pending, committed manifest
-	// active is nil unless the last period continues.
-	active  *segmentWriter
-	failure error
+	clock              *referenceClock
+	// active and checker are nil unless the last period continues. activeInfo is from after the last write.
+	active     *segmentWriter
+	activeInfo fs.FileInfo
+	checker    *timeChecker
+	failure    error
 }
 
-// openStore discards what the manifest does not cover. The caller has claimed directory.
-func openStore(directory string) (*store, error) {
+// openStore continues the manifest of a directory that the caller has claimed. clock is nil at the follower's start.
+func openStore(directory string, clock *referenceClock, reportEvent func(string)) (*store, error) {
 	loaded, err := loadManifest(directory)
 	if err != nil {
 		return nil, err
 	}
-	s := &store{directory: directory, pending: loaded, committed: loaded.clone()}
+	s := &store{directory: directory, pending: loaded, committed: loaded.clone(), clock: cmp.Or(clock, newReferenceClock(&loaded))}
+	if s.lockInfo, err = os.Stat(filepath.Join(directory, followerLockName)); err != nil {
+		return nil, err
+	}
 	backup.RemoveAbandonedDirectories(directory)
-	isListed := loaded.collectNames()
-	if err := removeDataFiles(directory, func(name string) bool { return !isListed[name] }); err != nil || loaded.Cursor == "" {
-		return s, err
-	}
-	err = s.resumeActiveSegment()
-	if isDataLoss(err) {
-		err = s.endPeriod(err.Error())
-	}
-	return s, err
+	return s, loaded.clearUnlistedData(directory, reportEvent)
 }
 
+// resumeActiveSegment discards what the manifest does not cover. It must precede any other change of a period that continues.
 func (s *store) resumeActiveSegment() error {
 	last := s.pending.getLastPeriod()
 	segment := s.pending.newSegmentFile(s.directory, last.LastSegment)
@@ -63,7 +69,9 @@ func (s *store) resumeActiveSegment() error {
 		s.active = nil
 		return errors.Join(fmt.Errorf("read %q: %w", segment.path, err), file.Close())
 	}
-	return nil
+	s.checker = newTimeChecker(&s.pending, s.clock)
+	s.activeInfo, err = file.Stat()
+	return err
 }
 
 func (s *store) close() {
@@ -76,7 +84,7 @@ func (s *store) close() {
 func (s *store) closeActiveSegment() {
 	if s.active != nil {
 		_ = s.active.file.Close() // All that the manifest covers is synced.
-		s.active = nil
+		s.active, s.activeInfo = nil, nil
 	}
 }
 
@@ -87,13 +95,41 @@ func (s *store) getManifest() manifest {
 	return s.committed.clone()
 }
 
+// applyUpdate calls update only while the directory and the active segment are still those of the store.
 func (s *store) applyUpdate(update func() error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.failure == nil {
+		s.failure = s.checkOpenFiles()
+	}
+	if s.failure == nil {
 		s.failure = update()
 	}
+	if s.failure == nil && s.active != nil {
+		s.activeInfo, s.failure = s.active.file.Stat()
+	}
 	return s.failure
+}
+
+// checkOpenFiles keeps a commit from claiming changes that no path leads to, or that another program has damaged.
+func (s *store) checkOpenFiles() error {
+	if err := checkLockFile(s.directory, s.lockInfo); err != nil || s.active == nil {
+		return err
+	}
+	segment := s.pending.newSegmentFile(s.directory, s.pending.getLastPeriod().LastSegment)
+	segment.size = s.active.output.GetOffset()
+	switch info, err := os.Stat(segment.path); {
+	case frames.IsReadError(err):
+		return err
+	case err != nil || !os.SameFile(info, s.activeInfo):
+		// The descriptor still has the content.
+		err := copyToFile(segment.path, io.NewSectionReader(s.active.file, 0, segment.size))
+		return errors.Join(fmt.Errorf("the active segment %q was deleted or replaced, so the follower writes it again", segment.path), err)
+	case isUnmodified(info, s.activeInfo):
+		return nil
+	default:
+		return segment.verifyContent(context.Background())
+	}
 }
 
 func (s *store) commit() error { return s.applyUpdate(s.commitLocked) }
@@ -121,17 +157,61 @@ func (s *store) saveManifest(saved manifest) error {
 	return err
 }
 
+// updateCommitted commits no pending change, for which a full disk may have no room.
+func (s *store) updateCommitted(update func(*manifest)) error {
+	return s.applyUpdate(func() error {
+		defer createReserve(s.directory)
+		updated := s.committed.clone()
+		update(&updated)
+		update(&s.pending)
+		return errors.Join(removeFile(filepath.Join(s.directory, reserveName)), s.saveManifest(updated))
+	})
+}
+
 // startPeriod follows a gap, or creates the first period.
 func (s *store) startPeriod(cursor string, startedAt time.Time) error {
+	return s.applyUpdate(func() error { return s.appendPeriod(cursor, startedAt, startedAt) })
+}
+
+func (s *store) appendPeriod(cursor string, startedAt, completeUntil time.Time) error {
+	number := 1
+	if len(s.pending.Periods) > 0 {
+		number = s.pending.getLastPeriod().LastSegment + 1
+	}
+	s.pending.Cursor, s.pending.ClockOffset = cursor, s.clock.getOffset()
+	s.pending.Periods = append(s.pending.Periods, period{StartedAt: startedAt, CompleteUntil: completeUntil, ConfirmedUntil: completeUntil, FirstSegment: number})
+	s.checker = newTimeChecker(&s.pending, s.clock)
+	return s.createSegment(number)
+}
+
+// restartPeriod continues the cursor in a new period, so no change is lost, but no later point needs an earlier file or time.
+// It must follow a commit.
+func (s *store) restartPeriod(cause string) error {
 	return s.applyUpdate(func() error {
-		number := 1
-		if len(s.pending.Periods) > 0 {
-			number = s.pending.getLastPeriod().LastSegment + 1
-		}
-		s.pending.Cursor = cursor
-		s.pending.Periods = append(s.pending.Periods, period{StartedAt: startedAt, CompleteUntil: startedAt, FirstSegment: number})
-		return s.createSegment(number)
+		s.closeActiveSegment()
+		last, now := s.pending.getLastPeriod(), s.clock.getTime()
+		last.EndCause = cause
+		// An undo reads no period before one that started by its --since, so the start follows all earlier times.
+		return s.appendPeriod(s.pending.Cursor, getLaterTime(now, last.getLatestTime()), getEarlierTime(now, last.CompleteUntil))
 	})
+}
+
+// acceptClockStep sets the clock to a cluster time that has differed from it for long. Times only ascend within a period.
+func (s *store) acceptClockStep(step clockStepError) error {
+	var latest time.Time
+	err := s.applyUpdate(func() error {
+		last := s.pending.getLastPeriod()
+		latest = last.getLatestTime()
+		s.clock.setTime(step.reading.Add(time.Since(step.readAt)))
+		if s.pending.ClockOffset = s.clock.getOffset(); !latest.After(s.clock.getTime()) {
+			last.addUndatedRange(s.clock.getTime())
+		}
+		return nil
+	})
+	if err == nil && latest.After(s.clock.getTime()) {
+		return s.restartPeriod("the cluster's clock was set back")
+	}
+	return cmp.Or(err, s.commit())
 }
 
 // endPeriod records the start of a gap.
@@ -149,7 +229,7 @@ func (s *store) createSegment(number int) error {
 	if err != nil {
 		return err
 	}
-	s.active, err = newSegmentWriter(file, segmentHeader{Identity: segment.identity, CompleteUntil: last.CompleteUntil})
+	s.active, err = newSegmentWriter(file, segmentHeader{Identity: segment.identity, CompleteUntil: last.CompleteUntil, AreTimesChecked: true})
 	if err = errors.Join(err, config.SyncParentDirectory(segment.path)); err != nil {
 		return err
 	}
@@ -157,13 +237,14 @@ func (s *store) createSegment(number int) error {
 	return s.commitLocked()
 }
 
-// startSegment ends the active segment, and returns the number of the next.
-func (s *store) startSegment() (number int, err error) {
+// startBase ends the active segment, and returns the description of a base that starts with the next.
+func (s *store) startBase() (started base, err error) {
 	err = s.applyUpdate(func() error {
-		number = s.pending.getLastPeriod().LastSegment + 1
+		last := s.pending.getLastPeriod()
+		started = base{Segment: last.LastSegment + 1, SegmentStartedAt: last.CompleteUntil}
 		return s.replaceActiveSegment()
 	})
-	return number, err
+	return started, err
 }
 
 func (s *store) replaceActiveSegment() error {
@@ -181,16 +262,14 @@ func (s *store) replaceActiveSegment() error {
 // addBatch appends the next batch of the feed, which the next commit makes durable.
 func (s *store) addBatch(batch client.ChangeBatch) error {
 	return s.applyUpdate(func() error {
-		for _, change := range batch.Changes {
-			if s.pending.UncheckedSince.IsZero() || change.Time.Before(s.pending.UncheckedSince) {
-				s.pending.UncheckedSince = change.Time
-			}
+		changes := s.checker.checkBatch(batch, s.pending.getLastPeriod())
+		for _, change := range changes {
+			s.pending.addUncheckedChange(s.pending.getSharding().GetShard(change.Key), change.Time)
 		}
-		if err := s.active.addChanges(batch.Changes); err != nil {
+		if err := s.active.addChanges(changes); err != nil {
 			return err
 		}
-		last := s.pending.getLastPeriod()
-		s.pending.Cursor, last.CompleteUntil = batch.Cursor, getLaterTime(last.CompleteUntil, batch.CompleteUntil)
+		s.pending.Cursor, s.pending.ClockOffset = batch.Cursor, s.clock.getOffset()
 		if s.pending.ArchivedCount += int64(len(batch.Changes)); s.active.isFull() {
 			return s.replaceActiveSegment()
 		}
@@ -198,65 +277,40 @@ func (s *store) addBatch(batch client.ChangeBatch) error {
 	})
 }
 
-// hasUncheckedChanges reports whether there are changes since the last setNewestWriteTime.
-func (s *store) hasUncheckedChanges() bool {
+// listUncheckedShards returns the shards with a change since their last setNewestWriteTime.
+func (s *store) listUncheckedShards() []int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return !s.pending.UncheckedSince.IsZero()
+	return slices.Collect(maps.Keys(s.pending.UncheckedShards))
 }
 
 // setNewestWriteTime takes a time that was read after the last addBatch. The next commit saves it.
-func (s *store) setNewestWriteTime(newest time.Time) {
+func (s *store) setNewestWriteTime(shard int, newest time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pending.NewestWriteAt, s.pending.UncheckedSince = getLaterTime(s.pending.NewestWriteAt, newest), time.Time{}
+	// A later time is that of a wrong clock, and would delay every restore until then.
+	maxTime := s.clock.getTime().Add(wire.MaxWriteIDLead + clockTolerance)
+	s.pending.NewestWriteAt = getEarlierTime(getLaterTime(s.pending.NewestWriteAt, newest), maxTime)
+	delete(s.pending.UncheckedShards, shard)
 }
 
 // addBase lists a base of the last period, whose files are durable.
 func (s *store) addBase(added base) error {
 	return s.applyUpdate(func() error {
 		last := s.pending.getLastPeriod()
-		last.Bases = append(slices.Clip(last.Bases), added)
+		last.Bases, s.pending.BaseError = append(slices.Clip(last.Bases), added), ""
 		return s.commitLocked()
 	})
 }
 
-// prune deletes what no point in time of the last retention needs, unless a reader is using the archive.
-func (s *store) prune(now time.Time, retention time.Duration) error {
-	return s.applyUpdate(func() error {
-		pruned := s.committed.clone()
-		if len(pruned.Periods) == 0 {
-			return nil
-		}
-		// Neither clock alone can shorten the retention.
-		if newest := pruned.getLastPeriod().CompleteUntil; newest.Before(now) {
-			now = newest
-		}
-		if !pruned.prune(now.Add(-retention)) {
-			return nil
-		}
-		lock, err := lockFile(s.directory, os.O_RDONLY, unix.LOCK_EX|unix.LOCK_NB)
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		defer func() { _ = lock.Close() }() // It was only locked.
-		return s.removePrunedFiles(pruned)
-	})
-}
-
-// removePrunedFiles commits no pending change, for which a full disk may have no room.
-func (s *store) removePrunedFiles(pruned manifest) error {
-	defer createReserve(s.directory)
-	previous := s.committed
-	if err := errors.Join(removeFile(filepath.Join(s.directory, reserveName)), s.saveManifest(pruned)); err != nil {
+// pruneBefore deletes the files that precede kept. The caller has excluded all readers.
+func (s *store) pruneBefore(kept base) error {
+	previous := s.getManifest()
+	if err := s.updateCommitted(func(m *manifest) { m.dropFilesBefore(kept) }); err != nil {
 		return err
 	}
-	completeUntil := s.pending.getLastPeriod().CompleteUntil
-	s.pending.Periods, s.pending.IsPruned = slices.Clone(pruned.Periods), true
-	s.pending.getLastPeriod().CompleteUntil = completeUntil
 	// A base that is being written is in neither manifest.
+	pruned := s.getManifest()
 	wasListed, isListed := previous.collectNames(), pruned.collectNames()
 	return removeDataFiles(s.directory, func(name string) bool { return wasListed[name] && !isListed[name] })
 }

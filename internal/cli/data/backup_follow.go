@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -63,7 +63,8 @@ changes, it records the gap and writes a new base. It retries after every error 
 	reportInterval := addDurationFlag(command, "report-interval", "10s", "time between two reports of the lag")
 	startsWithBase := command.Flags().Bool("new-base", false, `write a base at once, such as after "backup verify" has found damage`)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		reporter := &followReporter{command: command, isJSON: flags.isJSON, interval: reportInterval.Duration}
+		reporter := startFollowReporter(command, flags.isJSON, reportInterval.Duration)
+		defer reporter.flushReports()
 		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
 			if err := backup.CheckTokenPrefix(cluster); err != nil {
 				return err
@@ -77,26 +78,61 @@ changes, it records the gap and writes a new base. It retries after every error 
 	return command
 }
 
-// followReporter drops the errors of its output, because a full log must not stop the backup.
+const (
+	maxQueuedReportCount = 1000
+	reportFlushTimeout   = time.Second
+)
+
+// followReporter prints from a queue, and drops reports and errors, because a full or blocked log must not stop the backup.
 type followReporter struct {
 	command  *cobra.Command
 	isJSON   bool
 	interval time.Duration
 
-	mutex         sync.Mutex
+	queue        chan func()
+	flushed      chan struct{}
+	droppedCount atomic.Int64
+	// Only printStatus, whose calls are sequential, uses the remaining fields.
 	printedAt     time.Time
 	wasRestorable bool
 }
 
+func startFollowReporter(command *cobra.Command, isJSON bool, interval time.Duration) *followReporter {
+	reporter := &followReporter{command: command, isJSON: isJSON, interval: interval, queue: make(chan func(), maxQueuedReportCount), flushed: make(chan struct{})}
+	go func() {
+		defer close(reporter.flushed)
+		for printReport := range reporter.queue {
+			printReport()
+			if count := reporter.droppedCount.Swap(0); count > 0 {
+				fmt.Fprintf(command.ErrOrStderr(), "Dropped %d messages, because the output was blocked.\n", count)
+			}
+		}
+	}()
+	return reporter
+}
+
+// flushReports follows the last report.
+func (reporter *followReporter) flushReports() {
+	close(reporter.queue)
+	select {
+	case <-reporter.flushed:
+	case <-time.After(reportFlushTimeout):
+	}
+}
+
+func (reporter *followReporter) queueReport(printReport func()) {
+	select {
+	case reporter.queue <- printReport:
+	default:
+		reporter.droppedCount.Add(1)
+	}
+}
+
 func (reporter *followReporter) printEvent(message string) {
-	reporter.mutex.Lock()
-	defer reporter.mutex.Unlock()
-	fmt.Fprintln(reporter.command.ErrOrStderr(), message)
+	reporter.queueReport(func() { fmt.Fprintln(reporter.command.ErrOrStderr(), message) })
 }
 
 func (reporter *followReporter) printStatus(status archive.Status) {
-	reporter.mutex.Lock()
-	defer reporter.mutex.Unlock()
 	if status.CompleteUntil.IsZero() || time.Since(reporter.printedAt) < reporter.interval && status.IsRestorable == reporter.wasRestorable {
 		return
 	}
@@ -105,7 +141,9 @@ func (reporter *followReporter) printStatus(status archive.Status) {
 	if !status.IsRestorable {
 		suffix = " Its base is not complete yet."
 	}
-	_ = printResult(reporter.command, reporter.isJSON, status, "%s%s\n", describeLag(status), suffix)
+	reporter.queueReport(func() {
+		_ = printResult(reporter.command, reporter.isJSON, status, "%s%s\n", describeLag(status), suffix)
+	})
 }
 
 func describeLag(status archive.Status) string {
@@ -123,9 +161,11 @@ func newBackupStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status DIR",
 		Short: "Show an archive's lag, restorable times and gaps",
-		Long: `Show an archive's lag, restorable times and gaps. This needs no cluster, and reads only one small file.
+		Long: `Show an archive's lag, restorable times and gaps. This needs no cluster. It checks that each file exists, and
+lists the damage that the follower has found.
 
-The exit code is 2 if the lag exceeds --max-lag, or the newest changes cannot be restored.`,
+The exit code is 2 if the lag exceeds --max-lag or is negative, if the newest changes cannot be restored, or if the
+last base failed.`,
 		Args: cobra.ExactArgs(1),
 	}
 	isJSON := addOfflineFlags(command)
@@ -142,8 +182,12 @@ The exit code is 2 if the lag exceeds --max-lag, or the newest changes cannot be
 			return err
 		case status.LagSeconds > maxLag.Seconds():
 			return exitError{fmt.Errorf(`the lag exceeds %s: check that "backup follow" runs, and read its messages`, maxLag), exitIncomplete}
+		case status.IsAheadOfClock:
+			return exitError{errors.New("the lag is unknown, because the archive's time is in the future: correct this machine's clock or the nodes'"), exitIncomplete}
 		case !status.IsRestorable:
-			return exitError{errors.New("the newest changes have no complete base"), exitIncomplete}
+			return exitError{errors.New("the newest changes have no complete base, or need an unusable file"), exitIncomplete}
+		case status.BaseError != "":
+			return exitError{errors.New(`the last base failed: read the messages of "backup follow"`), exitIncomplete}
 		}
 		return nil
 	}

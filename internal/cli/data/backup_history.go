@@ -25,7 +25,7 @@ func newBackupHistoryCommand() *cobra.Command {
 		Long: `List a key's versions and writers in the archive of "backup follow", oldest first, with the gaps between them.
 This needs no cluster. --json prints whole values.
 
-The exit code is 3 if the archive has no value or change of the key, and otherwise 2 if it has a gap.`,
+The exit code is 2 if the archive has a gap, and otherwise 3 if it has no value or change of the key.`,
 		Args: cobra.ExactArgs(2),
 	}
 	isJSON := addOfflineFlags(command)
@@ -56,7 +56,7 @@ The exit code is 3 if the archive has no value or change of the key, and otherwi
 		status := opened.GetStatus()
 		fmt.Fprintln(command.ErrOrStderr(), opened.GetInitialGap(), describeLag(status))
 		switch {
-		case !isFound && status.IsRestorable:
+		case !isFound && status.IsRestorable && len(status.Gaps) == 0:
 			return exitError{fmt.Errorf("the archive has no value or change of the key %q", key), exitNotFound}
 		case len(status.Gaps) > 0:
 			return exitError{errors.New("the history may be incomplete, because the archive has a gap"), exitIncomplete}

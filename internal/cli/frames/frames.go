@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"io/fs"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 )
@@ -25,6 +26,12 @@ var (
 	ErrTruncated = errors.New("the backup is truncated")
 	ErrDamaged   = errors.New("the backup is damaged")
 )
+
+// IsReadError reports that the system could not read an existing file. That says nothing about its content.
+func IsReadError(err error) bool {
+	var pathError *fs.PathError
+	return errors.As(err, &pathError) && !errors.Is(err, fs.ErrNotExist)
+}
 
 // chain is the state after a sequence of frames.
 type chain struct {
@@ -80,8 +87,10 @@ func (r *Reader) ReadFrame() (content []byte, offset int64, err error) {
 	switch {
 	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
 		return nil, 0, ErrTruncated
+	case IsReadError(err):
+		return nil, 0, err
 	case err != nil:
-		return nil, 0, fmt.Errorf("%w or unreadable: %w", ErrDamaged, err)
+		return nil, 0, fmt.Errorf("%w: %w", ErrDamaged, err)
 	case !bytes.Equal(checksum, r.addFrame(content)):
 		return nil, 0, fmt.Errorf("%w: the checksum does not match", ErrDamaged)
 	}
