@@ -173,7 +173,7 @@ func (c *shardCutoff) includesChange(changedAt time.Time, isChecked bool) bool {
 	isWrong := !isChecked && (changedAt.Before(c.minTime.Add(-maxCommitDelay)) || changedAt.After(c.maxTime))
 	switch {
 	case c.isPassed:
-		if !isWrong && !changedAt.After(c.instant) && changedAt.Add(maxCommitDelay).Before(c.uncheckedEnd) {
+		if !isWrong && changedAt.Add(maxCommitDelay).Before(c.uncheckedEnd) {
 			c.doubtfulTime = c.uncheckedEnd
 		}
 	case isWrong:
