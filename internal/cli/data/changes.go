@@ -155,6 +155,9 @@ type changePrinter struct {
 }
 
 func (p *changePrinter) printFeed(ctx context.Context, feed *client.Feed) error {
+	if err := endPartialLine(p.command.OutOrStdout()); err != nil {
+		return fmt.Errorf("write the changes: %w", err)
+	}
 	for {
 		batch, err := feed.Next(ctx)
 		switch {
@@ -171,7 +174,10 @@ func (p *changePrinter) printFeed(ctx context.Context, feed *client.Feed) error 
 		if len(batch.Changes) == 0 && !isLast && p.hasSavedStart && time.Since(p.savedAt) < idleSaveInterval {
 			continue
 		}
-		if err := p.printChanges(batch.Changes); err != nil {
+		switch err := p.printChanges(ctx, batch.Changes); {
+		case p.follows && errors.Is(err, context.Canceled):
+			return nil
+		case err != nil:
 			return fmt.Errorf("write the changes: %w", err)
 		}
 		if err := renameio.WriteFile(p.cursorPath, []byte(batch.Cursor+"\n"), 0o644, renameio.WithTempDir(filepath.Dir(p.cursorPath))); err != nil {
@@ -183,8 +189,8 @@ func (p *changePrinter) printFeed(ctx context.Context, feed *client.Feed) error 
 	}
 }
 
-// printChanges syncs an output that is a file, so that no power loss leaves the cursor ahead of it.
-func (p *changePrinter) printChanges(changes []client.FeedChange) error {
+// printChanges returns once the cursor may pass changes.
+func (p *changePrinter) printChanges(ctx context.Context, changes []client.FeedChange) error {
 	if len(changes) == 0 {
 		return nil
 	}
@@ -202,10 +208,5 @@ func (p *changePrinter) printChanges(changes []client.FeedChange) error {
 	if _, err := io.Copy(output, lines); err != nil {
 		return err
 	}
-	if file, isFile := output.(*os.File); isFile {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			return file.Sync()
-		}
-	}
-	return nil
+	return waitForDelivery(ctx, output)
 }

@@ -1,0 +1,75 @@
+package data
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A pipe has no event for being empty, so the interval of its polls doubles within these limits.
+const minPipePollInterval, maxPipePollInterval = 100 * time.Microsecond, 20 * time.Millisecond
+
+// getFileInfo returns nil for an output that is no open file.
+func getFileInfo(output io.Writer) (*os.File, fs.FileInfo) {
+	if file, isFile := output.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil {
+			return file, info
+		}
+	}
+	return nil, nil
+}
+
+// endPartialLine keeps the first line of this run from continuing the last line of an interrupted one. If output is a file
+// that it may not read, it writes a line break in any case.
+func endPartialLine(output io.Writer) error {
+	file, info := getFileInfo(output)
+	if file == nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return nil
+	}
+	lastByte := make([]byte, 1)
+	// A shell opens the file only for writing.
+	if input, err := os.Open(fmt.Sprintf("/proc/self/fd/%d", file.Fd())); err == nil {
+		_, _ = input.ReadAt(lastByte, info.Size()-1) // A failure leaves lastByte zero.
+		_ = input.Close()
+	}
+	if lastByte[0] == '\n' {
+		return nil
+	}
+	_, err := file.WriteString("\n")
+	return err
+}
+
+// waitForDelivery returns once a file is synced, or the reader of a pipe has read all of it. A power loss, or the exit of
+// that reader, would otherwise discard lines that the cursor has passed.
+func waitForDelivery(ctx context.Context, output io.Writer) error {
+	switch file, info := getFileInfo(output); {
+	case file != nil && info.Mode().IsRegular():
+		return file.Sync()
+	case file != nil && info.Mode()&fs.ModeNamedPipe != 0:
+		return waitUntilPipeEmpty(ctx, int(file.Fd()))
+	default:
+		return nil
+	}
+}
+
+func waitUntilPipeEmpty(ctx context.Context, descriptor int) error {
+	for interval := minPipePollInterval; ; interval = min(2*interval, maxPipePollInterval) {
+		// The poll comes first, because the reader may read the rest and exit between the two calls.
+		events := []unix.PollFd{{Fd: int32(descriptor)}}
+		_, _ = unix.Poll(events, 0) // The next iteration repeats an interrupted call.
+		switch unreadSize, err := unix.IoctlGetInt(descriptor, unix.TIOCINQ); {
+		case err != nil || unreadSize == 0:
+			return err
+		case events[0].Revents&unix.POLLERR != 0:
+			return fmt.Errorf("the reader has left %d bytes unread: %w", unreadSize, unix.EPIPE)
+		case ctx.Err() != nil:
+			return ctx.Err()
+		}
+		time.Sleep(interval)
+	}
+}
