@@ -111,7 +111,7 @@ func (c Cluster) BuildGenesis() wire.Genesis {
 		CreatedAt:    createdAt,
 		ShardCount:   c.Scenario.GetDimensions().ShardCount,
 		Tokens:       []wire.Token{{Hash: auth.HashSecret(c.GetToken()), Roles: wire.AllRoles, Holder: "lab", CreatedAt: createdAt}},
-		Settings:     wire.Settings{EpochDuration: c.Scenario.Cluster.Epoch, RelocationPeriod: c.Scenario.Cluster.RelocationPeriod},
+		Settings:     wire.Settings{EpochDuration: c.Scenario.Cluster.Epoch, RelocationPeriod: c.Scenario.Cluster.RelocationPeriod, Format: wire.FormatVersion},
 	}
 	genesis.Settings = c.Scenario.Cluster.GetFaults().ApplyTo(genesis.Settings)
 	for _, node := range c.Topology.Nodes {
