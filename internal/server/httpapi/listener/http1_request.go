@@ -23,7 +23,10 @@ type http1Parser struct {
 // http1Parsers are shared, so an idle connection holds none, and a request finds one in the processor's cache.
 var http1Parsers = sync.Pool{New: func() any { return &http1Parser{reader: bufio.NewReaderSize(nil, maxHeaderSize)} }}
 
-var errAmbiguousFraming = errors.New("the headers do not determine the length of the body")
+var (
+	errAmbiguousFraming = errors.New("the headers do not determine the length of the body")
+	errTooManyFields    = errors.New("the header has too many fields")
+)
 
 func acquireHTTP1Parser(source io.Reader) *http1Parser {
 	parser := http1Parsers.Get().(*http1Parser)
@@ -47,7 +50,14 @@ func (parser *http1Parser) hasCompleteReadHeader() bool {
 func (parser *http1Parser) readRequest() error {
 	header := &parser.parsed.Header
 	header.EnableNormalizing()
-	if err := header.Read(parser.reader); err != nil {
+	err := header.Read(parser.reader)
+	// The last line break ends the header.
+	if err == nil && bytes.Count(header.RawHeaders(), []byte("\n"))-1+len(header.PeekTrailerKeys()) > maxHeaderFieldCount {
+		err = errTooManyFields
+	}
+	if err != nil {
+		// fasthttp keeps the memory of each field that it has parsed, and the close of the connection may linger.
+		parser.parsed = fasthttp.Request{}
 		return err
 	}
 	// The names that were received are canonical now, and so are those that handlers look up.

@@ -158,8 +158,8 @@ func (s *http1Stream) sendReceiveError(err error) {
 		return
 	}
 	problem := getReceiveProblem(err)
-	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
-		problem = publicapi.ErrHeaderTooLarge.WithDetail("the limit is %d bytes", maxHeaderSize)
+	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge || errors.Is(err, errTooManyFields) {
+		problem = publicapi.ErrHeaderTooLarge.WithDetail("the limits are %d bytes and %d fields", maxHeaderSize, maxHeaderFieldCount)
 	}
 	s.connection.hasUnreadInput.Store(true)
 	response := NewProblemResponse(problem)

@@ -21,6 +21,8 @@ const (
 
 	// maxHeaderSize includes the request line, in which a key takes up to 3 KiB.
 	maxHeaderSize = 8 << 10
+	// maxHeaderFieldCount bounds the parsed form of an HTTP/1.1 header, in which a field of 4 bytes takes about 80.
+	maxHeaderFieldCount = 100
 	// A request that has used half of its timeout before it starts is refused.
 	MaxReadAge  = api.ReadTimeout / 2
 	MaxWriteAge = api.WriteTimeout / 2

@@ -220,8 +220,12 @@ func (s *polledStream) sendUnsentBytes() bool {
 	return err == nil
 }
 
-// runBlocking passes the ownership to a goroutine that runs serve.
+// runBlocking passes the ownership to a goroutine that runs serve. That holds a stack and buffers for as long as the client
+// likes, so the memory guard runs first.
 func (s *polledStream) runBlocking(serve func() (isReusable bool)) {
+	if !s.connection.hasUploaded.Load() {
+		s.connection.table.evictForMemory(time.Now())
+	}
 	s.socket.setNonblocking(false)
 	go func() {
 		isReusable := serve()

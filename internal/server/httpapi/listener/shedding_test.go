@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"runtime"
 	"strconv"
 	"testing"
 	"time"
@@ -125,7 +126,8 @@ func TestRefusedReadsAreCountedAndStateAnOverloadOfTheCluster(t *testing.T) {
 func TestQueuedHandshakesAreRefusedAndCounted(t *testing.T) {
 	const connectionCount = 20
 	var sockets []net.Conn
-	f := startFixture(t, fixtureConfig{TLS: apitest.WriteCertificate(t, t.TempDir())}, func(bound *listener.Listener) {
+	files := apitest.WriteCertificate(t, t.TempDir())
+	f := startFixture(t, fixtureConfig{TLS: files}, func(bound *listener.Listener) {
 		sockets = queueRefusedConnections(t, bound, connectionCount)
 	})
 	for _, socket := range sockets {
@@ -133,12 +135,22 @@ func TestQueuedHandshakesAreRefusedAndCounted(t *testing.T) {
 			t.Errorf("received %v and error %v, expected the overload alert", received, err)
 		}
 	}
-	// The listener counts a refusal after its close, and before it accepts a further connection.
 	f.setFreeSlotCount(math.MaxInt)
+	// An acceptor that has just seen no free slot refuses one more connection. It counts a refusal after its close.
+	expectedCount := connectionCount
+	for dialer := (&tls.Dialer{Config: apitest.NewClientTLSConfig(t, files)}); ; expectedCount++ {
+		socket, err := dialer.DialContext(t.Context(), "tcp", f.listener.GetAddress())
+		if err == nil {
+			apitest.RequireNoError(t, socket.Close())
+			break
+		} else if expectedCount >= connectionCount+runtime.GOMAXPROCS(0) {
+			t.Fatalf("handshakes still fail with free slots: %v", err)
+		}
+	}
 	f.Send("GET", "/v1/kv/a", "").ExpectStatus(404)
 	f.ConfigureBackend(func() {
-		if count := f.listener.GetRefusedHandshakeCount(); count != connectionCount || f.Backend.RefusalCount != connectionCount {
-			t.Errorf("refusedHandshakeCount is %d and RefusalCount %d, expected %d", count, f.Backend.RefusalCount, connectionCount)
+		if count := f.listener.GetRefusedHandshakeCount(); count != uint64(expectedCount) || f.Backend.RefusalCount != expectedCount {
+			t.Errorf("refusedHandshakeCount is %d and RefusalCount %d, expected %d", count, f.Backend.RefusalCount, expectedCount)
 		}
 	})
 }

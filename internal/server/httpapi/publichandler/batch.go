@@ -20,6 +20,13 @@ import (
 // encodedCopyCount is the memory of a value and of its JSON form, in multiples of the value's size.
 const encodedCopyCount = 3
 
+const (
+	// maxUnchargedBodySize is what the share of a connection in the memory limit has room for.
+	maxUnchargedBodySize = 4 << 10
+	// maxEscapeFactor is the growth of a control character in JSON.
+	maxEscapeFactor = 6
+)
+
 // serveBatch handles GET /v1/batch.
 func (handler *Handler) serveBatch(request *listener.Request, query []byte) listener.Response {
 	handler.metrics.RequestCount.Add(uint64(request.CountKeys() - 1))
@@ -31,7 +38,7 @@ func (handler *Handler) serveBatch(request *listener.Request, query []byte) list
 		return listener.NewProblemResponse(problem)
 	}
 	call := handler.newReadCall(request)
-	call.reads, call.batch = reads, &batchBody{handler: handler, origin: call.origin, reads: reads}
+	call.reads, call.batch = reads, &batchBody{handler: handler, origin: call.origin, reads: reads, querySize: len(query)}
 	return listener.Response{Pending: call}
 }
 
@@ -42,7 +49,11 @@ func (body *batchBody) newResponse() listener.Response {
 	}
 	// A key whose shard is down must not use up the time for fetching the other keys' values.
 	body.origin.ArrivedAt = time.Now().Add(-min(body.origin.GetAge(), listener.MaxReadAge))
-	if err := body.encodeGroup(`{"results":[`); err != nil {
+	err := body.encodeGroup(`{"results":[`)
+	if err == nil {
+		err = body.chargeEncodedValues()
+	}
+	if err != nil {
 		body.releaseMemory()
 		return listener.NewProblemResponse(nodeaccess.GetProblem(err))
 	}
@@ -86,6 +97,7 @@ type batchBody struct {
 	unsent []byte
 	// uncountedSize and chargedSize divide the attached values. The latter is charged to Handler.batches.
 	uncountedSize, chargedSize int
+	querySize                  int
 	hasDroppedValue            bool
 	// isOverloaded is set once a group was refused, so that the later ones do not wait too.
 	isOverloaded bool
@@ -102,6 +114,20 @@ func (body *batchBody) chargeAttachedValue(read *keyRead) {
 	default:
 		read.result, read.err, body.hasDroppedValue = api.ReadResult{}, api.ErrOverloaded, true
 	}
+}
+
+// chargeEncodedValues charges the JSON form of the keys and the attached values, which stays until the client has received it.
+func (body *batchBody) chargeEncodedValues() error {
+	size := min(len(body.unsent), maxEscapeFactor*(body.querySize+body.uncountedSize+body.chargedSize)) - body.chargedSize
+	if size <= maxUnchargedBodySize {
+		return nil
+	}
+	if connection := body.origin.Connection; !body.handler.batches.Acquire(connection.Client, connection, size, 0) {
+		connection.EvictStalledConnections(time.Now())
+		return api.ErrOverloaded
+	}
+	body.chargedSize += size
+	return nil
 }
 
 // Read implements io.Reader.
