@@ -48,8 +48,8 @@ type FeedChange struct {
 // ChangeBatch is one result of Feed.Next. Over all batches, each change appears once, and each key's versions ascend.
 type ChangeBatch struct {
 	Changes []FeedChange
-	// Cursor continues after this batch. Store it after Changes, or atomically with them. Until HasAllCurrentKeys, also
-	// store that of an empty batch: it fixes the start of a shard, before that shard's first key.
+	// Cursor continues after this batch. Store it after Changes, or atomically with them. Also store that of a new
+	// cursor's first batch, which is empty and fixes the start of every shard.
 	Cursor string
 	// HasAllCurrentKeys means that the batches up to Cursor have every key that existed when the cursor was created, or a later change of it.
 	HasAllCurrentKeys bool
@@ -78,7 +78,7 @@ type Feed struct {
 	pendingError error
 }
 
-// OpenFeed sends no request, and fails only with ErrInvalidCursor. The caller must close the feed.
+// OpenFeed sends no request, and fails only with ErrInvalidCursor or ErrCursorExpired. The caller must close the feed.
 func (client *Client) OpenFeed(options FeedOptions) (*Feed, error) {
 	options.Timeout = cmp.Or(options.Timeout, defaultBulkTimeout)
 	feed := &Feed{client: client, options: options, results: make(chan feedResult)}
@@ -106,11 +106,8 @@ func (feed *Feed) Next(ctx context.Context) (ChangeBatch, error) {
 	if feed.pendingError == nil {
 		select {
 		case result := <-feed.results:
-			mayMerge := feed.hasAllPositions()
 			if feed.acceptResult(result, &batch) {
-				if mayMerge {
-					feed.acceptWaitingResults(&batch)
-				}
+				feed.acceptWaitingResults(&batch)
 				return feed.completeBatch(batch), nil
 			}
 		case <-ctx.Done():
@@ -172,15 +169,10 @@ func (feed *Feed) acceptWaitingResults(batch *ChangeBatch) {
 	}
 }
 
-// hasAllPositions reports that the cursor has started in every shard.
-func (feed *Feed) hasAllPositions() bool {
-	return len(feed.cursor.Shards) > 0 && !slices.ContainsFunc(feed.cursor.Shards, func(shard wire.ShardCursor) bool { return shard.Position.Generation == 0 })
-}
-
 func (feed *Feed) completeBatch(batch ChangeBatch) ChangeBatch {
 	shards := feed.cursor.Shards
 	batch.Cursor, batch.CompleteUntil = publicapi.EncodeCursor(&feed.cursor), publicapi.GetCompleteUntil(shards...)
-	batch.HasAllCurrentKeys = feed.hasAllPositions() && !slices.ContainsFunc(shards, func(shard wire.ShardCursor) bool { return shard.IsScanning })
+	batch.HasAllCurrentKeys = !slices.ContainsFunc(shards, func(shard wire.ShardCursor) bool { return shard.IsScanning })
 	batch.IsCaughtUp = !slices.Contains(feed.isCaughtUp, false)
 	for _, shard := range shards {
 		batch.ShardsCompleteUntil = append(batch.ShardsCompleteUntil, publicapi.GetCompleteUntil(shard))

@@ -142,11 +142,20 @@ func TestUnavailableShardDelaysNoOtherAndLosesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := &fakeFeed{changeCount: 5, unavailableShard: 7}
 		consumer, _ := startFeedConsumer(t, source)
+		// The fake answers like a node of format 7, whose first cursor lacks the position of that shard.
+		if err := consumer.readBatch(); !errors.Is(err, ErrUnavailable) {
+			t.Fatalf("a new cursor got %v, expected ErrUnavailable", err)
+		}
+		source.update(func() { source.unavailableShard = 0 })
+		if err := consumer.readBatch(); err != nil {
+			t.Fatal(err)
+		}
+		source.update(func() { source.unavailableShard = 7 })
 		if err := consumer.readUntilCaughtUp(); !errors.Is(err, ErrUnavailable) {
 			t.Fatalf("got %v, expected ErrUnavailable", err)
 		}
 		consumer.requireVersions(feedShardCount-1, 5)
-		if last := consumer.last; last.HasAllCurrentKeys || !last.CompleteUntil.IsZero() || slices.IndexFunc(last.ShardsCompleteUntil, time.Time.IsZero) != 6 {
+		if last := consumer.last; last.IsCaughtUp || !last.CompleteUntil.IsZero() || slices.IndexFunc(last.ShardsCompleteUntil, time.Time.IsZero) != 6 {
 			t.Errorf("the last batch is %+v, expected that only shard 7 is incomplete", last)
 		}
 		source.update(func() { source.unavailableShard = 0 })

@@ -71,15 +71,34 @@ func TestFeedNeedsNoCopyFromBeforeARelayout(t *testing.T) {
 	f.requireMirror(consumer)
 }
 
-func TestRelayoutWaitsForABlockedSegmentAndMovesTheOthers(t *testing.T) {
-	f, consumer, segment := startFeedWithHistory(t)
-	gets := dropMessages(f, func(_ message, request *wire.GetRequest) bool { return request.Digest == segment.Object.Digest })
+// blockSegmentDuringRelayout drops the gets of one segment, and waits until a relayout has moved every other object.
+func (f *fixture) blockSegmentDuringRelayout(consumer *sim.Consumer) (blocked wire.Segment, gets *rule, isComplete func() bool) {
+	request := &wire.ChangesRequest{Group: f.getDescriptor().Group, Position: consumer.GetCursor(dataShard).Position, MaxSize: 1 << 20}
+	segments := f.sendRequest(f.getLeader(), request).(*wire.ChangesReply).Segments
+	gets = dropMessages(f, func(_ message, request *wire.GetRequest) bool {
+		return slices.ContainsFunc(segments, func(segment wire.Segment) bool { return request.Digest == segment.Object.Digest })
+	})
 	f.restartAll()
-	isComplete := f.startRelayout()
+	isComplete = f.startRelayout()
 	f.pollUntil("the rotation", func() bool { return f.getDescriptor().Order.RelayoutEpoch != 0 })
-	// A later leader could be a holder of the segment, and would need no get.
+	// A frozen layout relocates no page.
+	f.pollUntil("the page", func() bool { return f.getView().Pages[0].OldestEpoch >= f.getDescriptor().Order.RelayoutEpoch })
 	f.freezeLayout()
+	// A leader that holds a segment needs no get.
+	leader, descriptor := f.getLeader(), f.getDescriptor()
+	request.Group = descriptor.Group
+	segments = f.sendRequest(leader, request).(*wire.ChangesReply).Segments
+	blocked = segments[slices.IndexFunc(segments, func(segment wire.Segment) bool {
+		return segment.Object.Epoch < descriptor.Order.RelayoutEpoch && !slices.Contains(segment.Object.Holders.GetNodes(), leader)
+	})]
+	segments = []wire.Segment{blocked}
 	f.pollUntil("the other objects", func() bool { return f.getStatus().PendingRelocationCount == 1 })
+	return blocked, gets, isComplete
+}
+
+func TestRelayoutWaitsForABlockedSegmentAndMovesTheOthers(t *testing.T) {
+	f, consumer, _ := startFeedWithHistory(t)
+	_, gets, isComplete := f.blockSegmentDuringRelayout(consumer)
 	f.RunFor(10 * time.Second)
 	f.require(!isComplete(), "the relayout is complete, although a segment has not moved")
 	f.removeRules(gets)
@@ -104,13 +123,8 @@ func TestRelayoutDoesNotWaitForLostObjectsOfTheFeed(t *testing.T) {
 }
 
 func TestSegmentThatMovesDuringAReadExpiresNoCursor(t *testing.T) {
-	f, consumer, segment := startFeedWithHistory(t)
-	gets := dropMessages(f, func(_ message, request *wire.GetRequest) bool { return request.Digest == segment.Object.Digest })
-	f.restartAll()
-	f.startRelayout()
-	f.pollUntil("the rotation", func() bool { return f.getDescriptor().Order.RelayoutEpoch != 0 })
-	f.freezeLayout()
-	f.pollUntil("the other objects", func() bool { return f.getStatus().PendingRelocationCount == 1 })
+	f, consumer, _ := startFeedWithHistory(t)
+	segment, gets, _ := f.blockSegmentDuringRelayout(consumer)
 	reader := excludeNodes(f.getNonMembers(), segment.Object.Holders.GetNodes()...)[0]
 	readerGets := dropMessages(f, func(sent message, request *wire.GetRequest) bool {
 		return sent.from == reader && request.Digest == segment.Object.Digest

@@ -20,7 +20,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/jsonlines"
 	"github.com/jorvik-press/shiftkv/internal/cli/textfile"
-	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 const (
@@ -141,7 +140,7 @@ func readCursorFile(path string) (string, error) {
 	return string(content), err
 }
 
-const maxCursorFileSize = 8 * publicapi.MaxChangesRequestSize
+const maxCursorFileSize = 32 << 20
 
 // changePrinter writes each batch, and then its cursor.
 type changePrinter struct {

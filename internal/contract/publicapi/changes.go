@@ -2,6 +2,7 @@ package publicapi
 
 import (
 	"encoding/base64"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -10,12 +11,15 @@ import (
 const (
 	// ChangesPath reads the change feed. It takes a POST, because the cursor of many shards does not fit in a URL.
 	ChangesPath = "/v1/changes"
-	// MaxChangesRequestSize limits the body of that request.
-	MaxChangesRequestSize = 1 << 20
+	// maxShardCursorSize bounds the text of one shard's part of a cursor, which has a key during the scan.
+	maxShardCursorSize = (wire.MaxKeySize + 96) * 4 / 3
 	// The default and the limit of ChangesRequest.MaxBytes.
 	DefaultChangesSize = 1 << 20
 	MaxChangesSize     = 4 << 20
 )
+
+// GetMaxChangesRequestSize limits the body of that request in a cluster of shardCount shards.
+func GetMaxChangesRequestSize(shardCount int) int { return 1<<20 + shardCount*maxShardCursorSize }
 
 // ChangesRequest is the body of POST /v1/changes. An empty body means the zero value.
 type ChangesRequest struct {
@@ -59,7 +63,8 @@ func EncodeCursor(cursor *wire.FeedCursor) string {
 	return base64.RawURLEncoding.EncodeToString(wire.EncodeDiskRecord(cursor))
 }
 
-// DecodeCursor reverses EncodeCursor.
+// DecodeCursor reverses EncodeCursor. It refuses a cursor that lacks the position of a shard, because that shard would
+// start at its end.
 func DecodeCursor(text string) (cursor wire.FeedCursor, _ *Problem) {
 	data, err := base64.RawURLEncoding.Strict().DecodeString(text)
 	isValid := err == nil && wire.DecodeDiskRecord(data, &cursor) == nil && len(cursor.Shards) > 0
@@ -69,6 +74,9 @@ func DecodeCursor(text string) (cursor wire.FeedCursor, _ *Problem) {
 	}
 	if !isValid {
 		return wire.FeedCursor{}, ErrInvalidCursor.WithDetail("it is damaged or truncated, or is no cursor")
+	}
+	if index := slices.IndexFunc(cursor.Shards, func(shard wire.ShardCursor) bool { return shard.Position.Generation == 0 }); index >= 0 {
+		return wire.FeedCursor{}, ErrCursorExpired.WithDetail("shard %d did not answer when the cursor was created, so it has no start there", cursor.Shards[index].Shard)
 	}
 	return cursor, nil
 }

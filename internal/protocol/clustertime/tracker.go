@@ -72,6 +72,19 @@ func (t *Tracker) GetTimestamp() wire.Timestamp {
 	return local
 }
 
+// GetEarliestTimestamp is GetTimestamp without the lead that the wall clock may have over the measured cluster time.
+func (t *Tracker) GetEarliestTimestamp() wire.Timestamp {
+	if !t.isMeasured {
+		return t.GetTimestamp()
+	}
+	return min(t.GetTimestamp(), t.origin.Add(t.clock.Now()))
+}
+
+// SubtractClockError returns the earliest cluster time at which GetTimestamp of another node can have returned timestamp.
+func SubtractClockError(timestamp wire.Timestamp) wire.Timestamp {
+	return timestamp.Add(-maxClockError)
+}
+
 // GetTimeLowerBound returns the cluster time. While HasClusterTime is false, it returns a time that a majority of
 // the clocks has reached, or one that precedes every real time if no majority has answered.
 func (t *Tracker) GetTimeLowerBound() wire.Timestamp {

@@ -38,7 +38,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 	return &Feed{
 		Reader: Reader{shared}, Refiller: Refiller{services: shared},
 		keeper: keeper{services: shared, segmentSize: segmentSize, nextPlanAt: make([]time.Duration, shardCount)},
-		mover:  mover{services: shared, nextPlanAt: make([]time.Duration, shardCount), lastSequences: make([]uint64, shardCount)},
+		mover:  mover{services: shared, nextPlanAt: make([]time.Duration, shardCount), passes: make([]movePasses, shardCount)},
 	}
 }
 

@@ -31,8 +31,8 @@ const (
 	shortageRetention = 10 * time.Second
 )
 
-// keeper moves the tails of this node's shards to segments, and as a leader expires their changes. No write waits for
-// it: if it falls behind, the state machine drops the oldest changes.
+// keeper moves the tails of this node's shards to segments, and as a leader expires their changes. If it falls far
+// behind, the leader delays writes.
 type keeper struct {
 	services
 	segmentSize int
@@ -114,7 +114,10 @@ func (k *keeper) hasTurn(state *index.State, isLeader bool) bool {
 // tail is too long to wait.
 func (k *keeper) selectRuns(state *index.State, isLeader bool) (runs [][]wire.Change) {
 	log := state.GetChangeLog()
-	segmentSize, remainingSize := k.segmentSize*min(maxSizeFactor, 1+log.GetSegmentCount()/rowsPerSizeStep), log.GetTailSize()
+	remainingSize := log.GetTailSize()
+	// A backlog gets larger segments, so that the bytes of an update grow with it.
+	sizeFactor := max(1+log.GetSegmentCount()/rowsPerSizeStep, (remainingSize/k.segmentSize-backlogSizeFactor)/maxSegmentsPerUpdate)
+	segmentSize := k.segmentSize * min(maxSizeFactor, sizeFactor)
 	if isLeader && log.HasTailValueToMove(k.getMoveGoal(state)) {
 		// The mover replaces only segments, so this one need not be full.
 		return [][]wire.Change{listOldestChanges(log, k.segmentSize*maxSizeFactor)}

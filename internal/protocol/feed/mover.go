@@ -26,15 +26,16 @@ const (
 // an insider may know. The repair and the relocation of pages cover neither superseded values, nor the holders that a
 // segment lists for current ones.
 //
-// The feed can be replaced by a new cursor, so an object that is unreachable holds up no removal. A relayout certifies that
-// nothing is where it was, so it waits until such an object has moved, has expired or is known to be lost.
+// Both wait until an unreachable object has moved, has expired or is known to be lost.
 type mover struct {
 	services
 	// nextPlanAt is as in keeper. A move is slow, so it does not hold up the tail.
 	nextPlanAt []time.Duration
-	// lastSequences has the end of the segment that each shard's pass has reached, so that a blocked one delays no other.
-	lastSequences []uint64
+	passes     []movePasses
 }
+
+// movePasses has the end of the segment that each pass over a shard's log has reached, so that a blocked one delays no other.
+type movePasses struct{ removal, relayout uint64 }
 
 // getMoveGoal returns what the catalog asks of the feed of state. The keeper moves the tail, and the mover the segments.
 func (s *services) getMoveGoal(state *index.State) index.MoveGoal {
@@ -54,12 +55,14 @@ func (m *mover) schedule(state *index.State) {
 	}
 	// A removal goes first, because each further relayout selects the oldest segments again.
 	goal, log := m.getMoveGoal(state), state.GetChangeLog()
-	segments := log.ListSegmentsToMove(index.MoveGoal{Holders: goal.Holders}, 0, maxCountedSegments)
+	lastSequence := &m.passes[shard].removal
+	segments := log.ListSegmentsToMove(index.MoveGoal{Holders: goal.Holders}, *lastSequence, maxCountedSegments)
 	if len(segments) == 0 {
-		segments = log.ListSegmentsToMove(goal, m.lastSequences[shard], maxCountedSegments)
+		*lastSequence, lastSequence = 0, &m.passes[shard].relayout
+		segments = log.ListSegmentsToMove(goal, *lastSequence, maxCountedSegments)
 	}
 	if m.nextPlanAt[shard] = now + failureBackoff; len(segments) == 0 {
-		m.lastSequences[shard] = 0
+		*lastSequence = 0
 		return
 	}
 	m.nextPlanAt[shard] = math.MaxInt64
@@ -69,7 +72,7 @@ func (m *mover) schedule(state *index.State) {
 			done(nil)
 			return
 		}
-		m.lastSequences[shard] = segments[index].LastSequence
+		*lastSequence = segments[index].LastSequence
 		move.moveSegment(segments[index], done)
 	}, func(err error) {
 		move.commit(func(isCommitted bool) {
@@ -91,17 +94,22 @@ type move struct {
 
 // moveSegment fails only if a put fails.
 func (m *move) moveSegment(segment wire.Segment, done func(error)) {
+	earlierFailureCount := m.getFailureCount
 	addRow := func(row wire.Segment) {
-		row.CountedVersion = m.holders.Version
+		if m.getFailureCount == earlierFailureCount {
+			row.CountedVersion = m.holders.Version
+		}
 		m.body.Segments, m.body.ReplacedSeeds = append(m.body.Segments, row), append(m.body.ReplacedSeeds, segment.Object.Seed)
 		done(nil)
 	}
 	m.loadSegment(m.newOperation(m.shard), &segment, func(changes []wire.Change, err error) {
 		if errors.Is(err, api.ErrChangeLost) {
 			segment.OldestEpoch = max(segment.OldestEpoch, m.goal.MinEpoch)
+			addRow(segment)
+			return
 		}
 		if err != nil {
-			addRow(segment)
+			done(nil)
 			return
 		}
 		values := slices.DeleteFunc(listValues(changes), func(value *wire.Reference) bool { return !m.goal.Selects(value) })
@@ -110,6 +118,8 @@ func (m *move) moveSegment(segment wire.Segment, done func(error)) {
 			switch {
 			case err != nil:
 				done(err)
+			case !m.needsSegment && m.getFailureCount > earlierFailureCount:
+				done(nil)
 			case !m.needsSegment:
 				addRow(segment)
 			default:

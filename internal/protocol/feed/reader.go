@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/clustertime"
 	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
@@ -16,6 +17,8 @@ const (
 	// A request reads shardParallelism shards at a time, and shares valueParallelism gets between them.
 	shardParallelism = 32
 	valueParallelism = 64
+	// maxPositionRoundCount bounds the round trips in turn of a new cursor.
+	maxPositionRoundCount = 16
 	// memberTimeout is short, because the other shards of a request wait for one that is down.
 	memberTimeout = 2 * time.Second
 	// requestTimeout ends the gets of a request. It then returns the changes that it has.
@@ -50,7 +53,12 @@ func (r *Reader) ReadChanges(request api.ChangesRequest, done func([]api.ShardCh
 	results := make([]api.ShardChanges, count)
 	// A random order keeps the shards that are down from always exhausting the time of the same others.
 	order := r.endpoint.Random.Perm(count)
-	rpc.RunParallel(count, shardParallelism, func(rank int, done func(error)) {
+	parallelism := shardParallelism
+	// A new cursor needs every shard within one request, and gets only a position from each.
+	if count > 0 && request.Cursors[0].Position.Generation == 0 {
+		parallelism = max(parallelism, count/maxPositionRoundCount)
+	}
+	rpc.RunParallel(count, parallelism, func(rank int, done func(error)) {
 		cursor := request.Cursors[order[rank]]
 		read := &shardRead{requestContext: shared, start: cursor, cursor: cursor, remainingSize: shared.shardSize, done: func(result api.ShardChanges) {
 			results[order[rank]] = result
@@ -122,7 +130,7 @@ func (r *shardRead) requestChanges(mayCommit bool) {
 		return
 	}
 	if r.endpoint.HasClusterTime() {
-		r.requestedAt = r.endpoint.GetTimestamp()
+		r.requestedAt = r.endpoint.GetEarliestTimestamp()
 	}
 	r.advanceScan(r.cursor.NextKey)
 	r.groups.CallMember(groupclient.MemberCall{
@@ -217,7 +225,7 @@ func (r *shardRead) addChanges(changes []wire.Change) bool {
 		}
 		// Each later change was accepted after this one.
 		if c.Position.Sequence = change.Sequence; !c.IsScanning {
-			c.CompleteUntil = max(c.CompleteUntil, change.Time)
+			c.CompleteUntil = max(c.CompleteUntil, clustertime.SubtractClockError(change.Time))
 		}
 	}
 	return true

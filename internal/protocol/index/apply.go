@@ -128,7 +128,7 @@ func (s *State) applySwapOnce(swap *wire.Swap, command *wire.Command, effect *Ef
 		return status
 	}
 	// An import can outpace the segments, and would then displace changes that are far younger than the retention.
-	if !s.results.HasRoom(command.Token) || s.changes.GetTailSize() > MaxTailSize/2 {
+	if !s.results.HasRoom(command.Token) || s.changes.GetTailSize() > MaxTailSizeForValues {
 		return wire.StatusFull
 	}
 	status := s.applySwap(swap, command, effect)

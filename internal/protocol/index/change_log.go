@@ -9,9 +9,13 @@ import (
 )
 
 const (
-	// Beyond MaxTailSize bytes or MaxSegmentCount rows, a ChangeLog drops its oldest changes, so that it never refuses a write.
+	// Beyond MaxTailSize bytes or MaxSegmentCount rows, a ChangeLog drops its oldest changes.
 	MaxTailSize     = MaxRecentSize
 	MaxSegmentCount = 1 << 14
+	// A leader keeps the tail from that limit. Beyond MaxTailSizeForValues, it accepts fresh values only by reference, and the
+	// state machine accepts no import. Beyond MaxTailSizeForWrites, it accepts no write.
+	MaxTailSizeForValues = MaxTailSize / 2
+	MaxTailSizeForWrites = MaxTailSize * 3 / 4
 	// The window has the changes of windowDuration, within these counts.
 	windowDuration                 = 10 * time.Second
 	minWindowCount, maxWindowCount = 1 << 10, 1 << 16
@@ -87,6 +91,16 @@ func (s *State) VisitChangedKeys(since wire.ChangePosition, visit func(wire.KeyH
 func GetChangeSize(change *wire.Change) int {
 	const changeOverhead = 16
 	return changeOverhead + page.GetRecordSize(&change.Record)
+}
+
+// GetMaxTailGrowth returns the most that the writes of command add to the tail.
+func GetMaxTailGrowth(command *wire.Command) int {
+	write, isWrite := command.Body.(*wire.Write)
+	if !isWrite {
+		return 0
+	}
+	overwritten := wire.Change{Record: wire.Record{Key: write.Record.Key, Version: math.MaxUint64}}
+	return GetChangeSize(&wire.Change{Record: write.Record}) + len(command.Merged)*GetChangeSize(&overwritten)
 }
 
 // GetTailSize returns the sum of GetChangeSize over the changes that are in no segment.

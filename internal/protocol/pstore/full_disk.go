@@ -1,7 +1,6 @@
 package pstore
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -32,6 +31,7 @@ func (p *put) failIfDisksAreFull(from *target, reply wire.Value) bool {
 		return false
 	}
 	p.race.Finish()
+	p.store.space.recordShortage()
 	p.reportFailure(api.ErrDiskFull)
 	return true
 }
@@ -53,6 +53,8 @@ func (p *put) areOtherZonesFull() bool {
 // reportTimeout names full disks as the cause if the put would have succeeded with them.
 func (p *put) reportTimeout() {
 	if p.fullCount > 0 && p.syncedCount+p.fullCount >= p.requiredCount {
+		// The silent nodes may have space, so this proves no shortage.
+		p.store.space.confirmShortage()
 		p.reportFailure(api.ErrDiskFull)
 	} else {
 		p.reportFailure(api.ErrUnavailable)
@@ -60,9 +62,6 @@ func (p *put) reportTimeout() {
 }
 
 func (p *put) reportFailure(err error) {
-	if errors.Is(err, api.ErrDiskFull) {
-		p.store.space.recordShortage()
-	}
 	// Retries would otherwise fill the remaining disks with copies that are in no reference.
 	for _, target := range p.targets {
 		if target.isSynced || target.isContacted && !target.isFull {

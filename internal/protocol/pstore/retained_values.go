@@ -1,6 +1,7 @@
 package pstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"time"
@@ -32,13 +33,16 @@ type retentionQueue struct {
 	filling                    []wire.ShardReference
 	head                       *wire.RetainedValues
 	isTickScheduled, isReading bool
+	// measuredAt, unless zero, is a cluster time after every batch that was written without one.
+	measuredAt wire.Timestamp
 }
 
 // DeleteSuperseded is DeleteLater for objects that a state has referred to. It keeps those that the change feed may need.
 func (s *Store) DeleteSuperseded(shard wire.ShardID, references ...*wire.Reference) {
-	expiredAt := s.endpoint.GetTimestamp().Add(-s.directory.Catalog.Settings.GetFeedRetention() - maxCommitDelay)
+	retention := s.directory.Catalog.Settings.GetFeedRetention()
 	for _, reference := range references {
-		if mayBeInFeed := reference.Seed.IsFeedValue() && reference.PlacedAt > expiredAt; mayBeInFeed && !s.retained.isDisabled && !s.IsSpaceShort() {
+		mayBeInFeed := reference.Seed.IsFeedValue() && !s.endpoint.HasPassed(reference.PlacedAt.Add(retention+maxCommitDelay))
+		if mayBeInFeed && !s.retained.isDisabled && !s.IsSpaceShort() {
 			s.retained.addValue(wire.ShardReference{Shard: shard, Object: *reference})
 		} else {
 			s.DeleteLater(shard, reference)
@@ -67,7 +71,10 @@ func (q *retentionQueue) writeBatch() {
 	if len(q.filling) == 0 {
 		return
 	}
-	batch := &wire.RetainedValues{SupersededAt: q.store.endpoint.GetTimestamp(), Values: q.filling}
+	batch := &wire.RetainedValues{Values: q.filling}
+	if q.store.endpoint.HasClusterTime() {
+		batch.SupersededAt = q.store.endpoint.GetTimestamp()
+	}
 	q.filling = nil
 	q.bounds.End++
 	q.writeWithBounds(env.Mutation{Key: getRetainedKey(q.bounds.End - 1), Value: wire.EncodeDiskRecord(batch)})
@@ -98,7 +105,9 @@ func (q *retentionQueue) scheduleTick() {
 // releaseBatches deletes the values of the batches that are due, as far as the collector has room for them.
 func (q *retentionQueue) releaseBatches() {
 	s := q.store
-	q.writeBatch()
+	if q.writeBatch(); q.measuredAt == 0 && s.endpoint.HasClusterTime() {
+		q.measuredAt = s.endpoint.GetTimestamp()
+	}
 	switch {
 	case q.isReading || q.bounds.Head == q.bounds.End:
 	case q.head == nil:
@@ -117,7 +126,8 @@ func (q *retentionQueue) releaseBatches() {
 func (q *retentionQueue) isDue(batch *wire.RetainedValues) bool {
 	s := q.store
 	retention := s.directory.Catalog.Settings.GetFeedRetention()
-	return s.IsSpaceShort() || s.endpoint.HasClusterTime() && batch.SupersededAt.IsOutsideRetention(s.endpoint.GetTimestamp(), retention)
+	supersededAt := cmp.Or(batch.SupersededAt, q.measuredAt)
+	return len(batch.Values) == 0 || s.IsSpaceShort() || q.measuredAt != 0 && supersededAt.IsOutsideRetention(s.endpoint.GetTimestamp(), retention)
 }
 
 // readHead repeats a read that finds nothing after a sync, because a read need not reflect a write that is not durable.

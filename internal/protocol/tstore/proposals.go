@@ -83,7 +83,7 @@ func (q *proposalQueue) refusesInlineValue(write *wire.Write) bool {
 
 // queueProposal sends the result of command to caller, unless that is nil.
 func (q *proposalQueue) queueProposal(command *wire.Command, caller *rpc.Caller) {
-	if caller != nil && q.proposers.addCaller(command.Nonce, *caller) {
+	if caller != nil && q.proposers.addCaller(command, *caller) {
 		return
 	}
 	if command.Token != 0 {

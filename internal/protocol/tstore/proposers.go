@@ -32,18 +32,26 @@ type proposerTable struct {
 	sentResults *simplelru.LRU[proposalID, *wire.Result]
 	// callers holds each node's newest attempt for each nonce.
 	callers map[uint64][]rpc.Caller
+	// tailSizes holds what each of those proposals can add to the tail of the change feed, and tailSize their sum.
+	tailSizes map[uint64]int
+	tailSize  int
 }
 
 func (t *proposerTable) isFull() bool { return len(t.callers) >= maxPendingProposals }
 
 func (t *proposerTable) isWaiting(nonce uint64) bool { return t.callers[nonce] != nil }
 
-// addCaller reports whether an earlier attempt with nonce is already pending.
-func (t *proposerTable) addCaller(nonce uint64, caller rpc.Caller) (isPending bool) {
+// addCaller reports whether an earlier attempt with the nonce of command is already pending.
+func (t *proposerTable) addCaller(command *wire.Command, caller rpc.Caller) (isPending bool) {
 	if t.callers == nil {
-		t.callers = map[uint64][]rpc.Caller{}
+		t.callers, t.tailSizes = map[uint64][]rpc.Caller{}, map[uint64]int{}
 	}
+	nonce := command.Nonce
 	callers, isPending := t.callers[nonce]
+	if !isPending {
+		t.tailSizes[nonce] = index.GetMaxTailGrowth(command)
+		t.tailSize += t.tailSizes[nonce]
+	}
 	t.callers[nonce] = append(slices.DeleteFunc(callers, func(earlier rpc.Caller) bool { return earlier.Node == caller.Node }), caller)
 	return isPending
 }
@@ -63,6 +71,8 @@ func (t *proposerTable) sendReply(nonce uint64, reply wire.Value) {
 	for _, caller := range t.callers[nonce] {
 		caller.Reply(reply)
 	}
+	t.tailSize -= t.tailSizes[nonce]
+	delete(t.tailSizes, nonce)
 	delete(t.callers, nonce)
 }
 
@@ -129,6 +139,13 @@ func (s *Store) isBlockedByRestore(write *wire.Write) bool {
 	return s.directory.Catalog.Restore.RefusesWrites() && write.CatalogVersion <= s.directory.Catalog.Version
 }
 
+// isTailAbove reports that the tail of the change feed could exceed limit with the new command. The writer must then
+// wait for the segments, because an overflow drops every earlier change.
+func (g *group) isTailAbove(limit int, command *wire.Command) bool {
+	return g.raft.isLeader() && !g.proposers.isWaiting(command.Nonce) &&
+		g.machine.state.GetChangeLog().GetTailSize()+g.proposers.tailSize+index.GetMaxTailGrowth(command) > limit
+}
+
 // handlePropose answers a proposal that must not reach the log, and otherwise queues or forwards it. A refusal says
 // nothing about earlier attempts, which may still commit.
 func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
@@ -156,7 +173,9 @@ func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 		caller.Reply(&wire.Result{Status: wire.StatusRestoring})
 	case request.Command.GetKind() == wire.KindCancel && g.mayOverlapLostGroup():
 		caller.Reply(&wire.Result{Status: wire.StatusRestoring})
-	case isWrite && g.proposals.refusesInlineValue(write):
+	case isWrite && g.isTailAbove(index.MaxTailSizeForWrites, &request.Command):
+		caller.Refuse(wire.RefusalOverloaded)
+	case isWrite && (g.proposals.refusesInlineValue(write) || index.GetFreshValueSize(&write.Record) > 0 && g.isTailAbove(index.MaxTailSizeForValues, &request.Command)):
 		caller.Reply(&wire.Result{Status: wire.StatusDiskFull})
 	case g.proposers.isFull():
 		caller.Refuse(wire.RefusalOverloaded)

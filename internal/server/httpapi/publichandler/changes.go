@@ -33,7 +33,11 @@ func (handler *Handler) serveChanges(request *listener.Request, token wire.Token
 }
 
 func (handler *Handler) readChanges(request *listener.Request, token wire.Token) (*publicapi.ChangesResponse, *publicapi.Problem) {
-	body, problem := request.ReadBody(publicapi.MaxChangesRequestSize)
+	status, err := handler.node.GetCachedStatus()
+	if err != nil {
+		return nil, nodeaccess.GetProblem(err)
+	}
+	body, problem := request.ReadBody(publicapi.GetMaxChangesRequestSize(status.ShardCount))
 	if problem != nil {
 		return nil, problem
 	}
@@ -48,10 +52,6 @@ func (handler *Handler) readChanges(request *listener.Request, token wire.Token)
 	prefixes := token.IntersectPrefix(document.Prefix)
 	if len(prefixes) == 0 {
 		return nil, publicapi.ErrForbidden
-	}
-	status, err := handler.node.GetCachedStatus()
-	if err != nil {
-		return nil, nodeaccess.GetProblem(err)
 	}
 	cursor, problem := openCursor(&status, document, prefixes)
 	if problem != nil {
@@ -109,14 +109,15 @@ func openCursor(status *api.NodeStatus, request publicapi.ChangesRequest, prefix
 	return cursor, problem
 }
 
-// newChangesResponse succeeds if any shard has answered, and no cursor has expired.
+// newChangesResponse succeeds if any shard has answered, every shard has a position, and no cursor has expired.
 func newChangesResponse(cursor wire.FeedCursor, results []api.ShardChanges) (*publicapi.ChangesResponse, *publicapi.Problem) {
 	response := &publicapi.ChangesResponse{IsCaughtUp: true}
 	for index, result := range results {
 		if result.Err != nil {
 			response.UnavailableShards = append(response.UnavailableShards, int(result.Cursor.Shard))
 		}
-		if errors.Is(result.Err, api.ErrCursorExpired) || len(response.UnavailableShards) == len(results) {
+		lacksPosition := result.Err != nil && result.Cursor.Position.Generation == 0
+		if lacksPosition || errors.Is(result.Err, api.ErrCursorExpired) || len(response.UnavailableShards) == len(results) {
 			return nil, nodeaccess.GetProblem(result.Err)
 		}
 		cursor.Shards[index], response.IsCaughtUp = result.Cursor, response.IsCaughtUp && result.IsCaughtUp

@@ -3,6 +3,7 @@ package publichandler
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -22,7 +23,7 @@ func TestChangesRefuseAMalformedRequest(t *testing.T) {
 	} {
 		f.Send("POST", publicapi.ChangesPath, body, apitest.AdminAuthorization).ExpectProblem(publicapi.ErrMalformedRequest, "")
 	}
-	for _, shards := range [][]wire.ShardCursor{nil, {{Shard: 0}}, {{Shard: 1}, {Shard: 1}}, {{Shard: 9999}}} {
+	for _, shards := range [][]wire.ShardCursor{nil, {{Shard: 0}}, {{Shard: 1}, {Shard: 1}}, {{Shard: 9999, Position: wire.ChangePosition{Generation: 1}}}} {
 		cursor := wire.FeedCursor{ClusterID: f.Backend.Status.ClusterID, PrefixHash: wire.HashKey(string(wire.NewPrefixList([]string{""}))), Shards: shards}
 		f.Send("POST", publicapi.ChangesPath, fmt.Sprintf(`{"cursor": %q}`, publicapi.EncodeCursor(&cursor)), apitest.AdminAuthorization).ExpectProblem(publicapi.ErrInvalidCursor, "")
 	}
@@ -30,22 +31,49 @@ func TestChangesRefuseAMalformedRequest(t *testing.T) {
 
 func TestChangesReportTheFailureOfOneShard(t *testing.T) {
 	f := startFixture(t, fixtureConfig{})
+	request := ""
 	sendWithErrors := func(errors ...error) apitest.Response {
 		f.ConfigureBackend(func() {
 			f.Backend.OnReadChanges = func(_ api.ChangesRequest, cursor wire.ShardCursor) api.ShardChanges {
 				if err := errors[min(int(cursor.Shard), len(errors))-1]; err != nil {
 					return api.ShardChanges{Cursor: cursor, Err: err}
 				}
-				return api.ShardChanges{Cursor: wire.ShardCursor{Shard: cursor.Shard, CompleteUntil: 1}, IsCaughtUp: true, Changes: []api.Change{{Key: "a", Version: 1}}}
+				cursor.Position.Generation, cursor.CompleteUntil = 1, wire.Timestamp(len(request))
+				return api.ShardChanges{Cursor: cursor, IsCaughtUp: true, Changes: []api.Change{{Key: "a", Version: 1}}}
 			}
 		})
-		return f.Send("POST", publicapi.ChangesPath, "", apitest.AdminAuthorization)
+		return f.Send("POST", publicapi.ChangesPath, request, apitest.AdminAuthorization)
 	}
+	// A new cursor needs every shard.
+	sendWithErrors(api.ErrUnavailable, nil).ExpectProblem(publicapi.ErrUnavailable, "")
+	var response publicapi.ChangesResponse
+	apitest.RequireNoError(t, json.Unmarshal([]byte(sendWithErrors(nil).ExpectStatus(http.StatusOK).Body), &response))
+	request = fmt.Sprintf(`{"cursor": %q}`, response.Cursor)
+
 	sendWithErrors(nil, api.ErrCursorReset).ExpectProblem(publicapi.ErrCursorExpired, "")
 	sendWithErrors(api.ErrUnavailable).ExpectProblem(publicapi.ErrUnavailable, "")
-	var response publicapi.ChangesResponse
 	apitest.RequireNoError(t, json.Unmarshal([]byte(sendWithErrors(api.ErrUnavailable, nil).ExpectStatus(http.StatusOK).Body), &response))
 	if response.IsCaughtUp || !response.CompleteUntil.IsZero() || len(response.Changes) == 0 || !slices.Equal(response.UnavailableShards, []int{1}) {
 		t.Errorf("the response is %+v, expected the changes of all shards but the first", response)
+	}
+}
+
+func TestCursorWithoutThePositionOfAShardHasExpired(t *testing.T) {
+	f := startFixture(t, fixtureConfig{})
+	cursor := wire.FeedCursor{ClusterID: f.Backend.Status.ClusterID, PrefixHash: wire.HashKey(string(wire.NewPrefixList([]string{""}))), Shards: []wire.ShardCursor{{Shard: 1}}}
+	f.Send("POST", publicapi.ChangesPath, fmt.Sprintf(`{"cursor": %q}`, publicapi.EncodeCursor(&cursor)), apitest.AdminAuthorization).ExpectProblem(publicapi.ErrCursorExpired, "")
+}
+
+func TestLargestCursorFitsInARequest(t *testing.T) {
+	const shardCount = 16384
+	var cursor wire.FeedCursor
+	for shard := range wire.ShardID(shardCount) {
+		cursor.Shards = append(cursor.Shards, wire.ShardCursor{
+			Shard: shard + 1, Position: wire.ChangePosition{Generation: math.MaxUint64, Sequence: math.MaxUint64}, IsScanning: true,
+			NextKey: strings.Repeat("k", wire.MaxKeySize), StartVersion: math.MaxUint64, CompleteVersion: math.MaxUint64, CompleteUntil: math.MaxInt64,
+		})
+	}
+	if size, limit := len(publicapi.EncodeCursor(&cursor)), publicapi.GetMaxChangesRequestSize(shardCount); size+8*wire.MaxKeySize > limit {
+		t.Errorf("the cursor has %d bytes, and a request at most %d", size, limit)
 	}
 }

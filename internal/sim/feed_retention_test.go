@@ -1,0 +1,134 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// No segment is stored, as if the writes were faster than the segments.
+func TestWritesWaitInsteadOfOverflowingTheFeed(t *testing.T) {
+	const valueSize, keyCount = 64 << 10, 8
+	config := newFeedConfig()
+	config.Tuning.InlineValueSize, config.Tuning.FreshValueSize, config.Tuning.SegmentSize = valueSize, valueSize, 0
+	f := startFixture(t, config)
+	consumer := f.startConsumer()
+	puts := dropMessages(f, func(_ message, request *wire.PutRequest) bool { return !request.Object.Seed.IsFeedValue() })
+	savedCount := 0
+	for number := range history.KeyIndex(index.MaxTailSize / valueSize * 5 / 4) {
+		if result, _ := f.Attempt(f.getFollowers()[0], f.NewPut(number%keyCount, valueSize)); result.Outcome == api.OutcomeSaved {
+			savedCount++
+		}
+	}
+	f.removeRules(puts)
+	f.RunFor(10 * time.Second)
+	f.save(f.NewPut(0, valueSize))
+	f.requireMirror(consumer)
+	f.require(consumer.ChangeCount > savedCount && savedCount*valueSize > index.MaxTailSize, "got %d of %d changes", consumer.ChangeCount, savedCount+1)
+}
+
+func TestAnEighthOfTheDisksDoesNotShortenTheFeed(t *testing.T) {
+	config := newFeedConfig()
+	config.NodeCount = 24
+	f := startFixture(t, config)
+	consumer := f.startConsumer()
+	for node := range wire.NodeID(3) {
+		f.GetMachine(node).Disk.IsNearlyFull = true
+	}
+	f.supersedeValues()
+	f.RunFor(5 * time.Minute)
+	f.requireMirror(consumer)
+	for node := range wire.NodeID(6) {
+		f.GetMachine(node).Disk.IsNearlyFull = true
+	}
+	f.supersedeValues()
+	f.RunFor(time.Minute)
+	f.requireExpiry(consumer, api.ErrCursorTooOld)
+}
+
+func TestRemovalWaitsForUnreachableObjectsOfTheFeed(t *testing.T) {
+	for name, isSegmentReachable := range map[string]bool{"segments": false, "values": true} {
+		t.Run(name, func(t *testing.T) {
+			config := newFeedConfig()
+			config.NodeCount, config.Settings.IsRelocationPaused = 14, false
+			f := startFixture(t, config)
+			oldNodes, newNodes := f.ListNodes()[:7], f.ListNodes()[7:]
+			f.setDraining(true, newNodes...)
+			consumer := f.startConsumer()
+			changeCount := f.supersedeValues()
+			f.setDraining(false, newNodes...)
+			gets := dropMessages(f, func(_ message, request *wire.GetRequest) bool {
+				return !isSegmentReachable || request.Object.Seed.IsFeedValue()
+			})
+			f.drainWithFloor(oldNodes...)
+			f.RunFor(time.Minute)
+			f.removeRules(gets)
+			f.SetLayoutFrozen(false)
+			f.waitForRepairs()
+			f.rotate(3)
+			f.Crash(oldNodes...)
+			f.RunFor(time.Minute)
+			f.requireMirror(consumer)
+			f.require(consumer.ChangeCount == changeCount, "got %d of %d changes", consumer.ChangeCount, changeCount)
+		})
+	}
+}
+
+// Of four nodes, one is down, so the one that restarts with a wrong clock cannot measure the cluster time.
+func TestOneWrongClockDeletesNoValueOfTheFeed(t *testing.T) {
+	for _, offset := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+		config := newFeedConfig()
+		config.NodeCount, config.Tuning.GroupSize = 5, 5
+		f := startFixture(t, config)
+		consumer, followers, wrong := f.startConsumer(), f.getFollowers(), f.getLeader()
+		f.Crash(followers[1])
+		f.GetMachine(wrong).ClockOffset, f.GetMachine(followers[2]).ClockOffset = offset, offset
+		f.Restart(wrong)
+		f.rotate(1)
+		for rotationCount := 0; f.getLeader() != wrong; rotationCount++ {
+			f.require(rotationCount < 50, "node %d led none of %d groups", wrong, rotationCount)
+			f.rotate(1)
+		}
+		for range 5 {
+			f.saveVia(followers[0], f.NewPut(0, objectSize))
+		}
+		f.RunFor(5 * time.Second)
+		f.Restart(followers[1])
+		f.RunFor(2 * time.Minute)
+		f.restartAll()
+		f.requireMirror(consumer)
+	}
+}
+
+func TestCompleteUntilOmitsTheLeadOfTheReadersClock(t *testing.T) {
+	f := startFixture(t, newFeedConfig())
+	consumer, reader := f.startConsumer(), f.getNonMembers()[0]
+	f.GetMachine(reader).ClockOffset = 450 * time.Millisecond
+	_, err := consumer.Read(reader)
+	completeUntil, now := consumer.GetCursor(dataShard).CompleteUntil, wire.NewTimestamp(f.GetWallTime())
+	f.require(err == nil && completeUntil <= now, "at %d, the read returned %v and is complete until %d", now, err, completeUntil)
+}
+
+func TestLostDiskLeavesNoSupersededValueBehind(t *testing.T) {
+	config := newFeedConfig()
+	config.NodeCount, config.Settings.FeedRetention = 5, time.Minute
+	f := startFixture(t, config)
+	for range 20 {
+		f.save(f.NewPut(0, objectSize))
+	}
+	f.RunFor(5 * time.Second)
+	f.restartWithEmptyDisks(f.getLeader())
+	f.RunFor(5 * config.Settings.FeedRetention)
+	f.syncDisks(f.ListNodes())
+	var violation error
+	if count := f.countStoredValues(); count > 1 {
+		violation = fmt.Errorf("the disks have %d values of one key after the retention", count)
+	}
+	knownbug.ExpectFailure(t, "bug-lost-disk-leaks-feed-space", violation)
+}
