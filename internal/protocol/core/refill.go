@@ -41,11 +41,10 @@ func (n *Node) startRefill(genesis *wire.Genesis) error {
 		}
 	}
 	startedWithNewDisk := n.hasNewDisk
-	n.refiller.OnRefilled, n.refiller.OnShardRefilled = n.markRefilled, n.feed.RefillShard
+	n.refiller.OnRefilled, n.refiller.NewFeedRefill = n.markRefilled, n.feed.NewRefill
 	n.verifier.StartVerification()
 	n.AddReporter(func(report *wire.NodeReport) {
-		shards := slices.Sorted(slices.Values(slices.Concat(n.refiller.ListRefillingShards(), n.feed.ListPendingShards())))
-		report.HasNewDisk, report.RefillingShards = startedWithNewDisk, slices.Compact(shards)
+		report.HasNewDisk, report.RefillingShards = startedWithNewDisk, n.refiller.ListRefillingShards()
 		report.IsRefilling = len(report.RefillingShards) > 0 || n.hasMembershipOfOtherDisk()
 	})
 	return nil
@@ -55,9 +54,6 @@ func (n *Node) markRefilled() {
 	n.hasNewDisk = false
 	n.endpoint.Disk.Write([]env.Mutation{{Key: []byte(refilledKey), Value: wire.EncodeDiskRecord(&wire.Acknowledgement{})}}, nil)
 }
-
-// isAwaitingRefill reports that a new disk still lacks copies that it can reach.
-func (n *Node) isAwaitingRefill() bool { return n.hasNewDisk && !n.refiller.IsStalled() }
 
 // hasFirstDisk reports whether the disk is the first of this node ID. A node that was added later enters the roster
 // as draining, unless it takes over the ID of another.

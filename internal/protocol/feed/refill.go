@@ -1,8 +1,10 @@
 package feed
 
 import (
+	"errors"
 	"slices"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -13,62 +15,67 @@ const (
 	// segment for that, and in a larger one all holders of an object do not lose their disks within the retention.
 	maxRefilledNodeCount = 128
 	restoreParallelism   = 64
-	// maxRefillFailures ends the refill of a shard that does not answer.
-	maxRefillFailures = 5
 )
 
-// Refiller restores this node's copies of segments, and of the values that they refer to, after a refill has restored
-// those of the pages. It makes one pass, and skips what it cannot reach.
+// Refiller restores this node's copies of segments, and of the values that they refer to. It runs one pass at a time.
 type Refiller struct {
 	services
-	// pendingShards starts with the shard that is being refilled.
-	pendingShards []wire.ShardID
+	// passes starts with the running one.
+	passes []*refillPass
 }
 
-// ListPendingShards returns the shards whose refill has not ended.
-func (r *Refiller) ListPendingShards() []wire.ShardID { return r.pendingShards }
-
-// RefillShard queues a pass over the changes that shard has now.
-func (r *Refiller) RefillShard(shard wire.ShardID) {
-	if len(r.directory.Catalog.Roster.Order) > maxRefilledNodeCount {
-		return
-	}
-	if r.pendingShards = append(r.pendingShards, shard); len(r.pendingShards) == 1 {
-		r.startPass()
-	}
+// changeRange has the changes after position, up to lastSequence. The zero value stands for all that the shard has.
+type changeRange struct {
+	position     wire.ChangePosition
+	lastSequence uint64
 }
 
-func (r *Refiller) startPass() {
-	pass := &refillPass{services: r.services, shard: r.pendingShards[0], done: func() {
-		if r.pendingShards = r.pendingShards[1:]; len(r.pendingShards) > 0 {
-			r.startPass()
+// NewRefill returns a function that runs one pass over the feed of shard. The first pass covers the changes that the shard
+// has then. Each later one repeats those with an object that was unreachable, until it is restored, lost or expired.
+func (r *Refiller) NewRefill(shard wire.ShardID) (runPass func(done func(isComplete bool))) {
+	var ranges []changeRange
+	if len(r.directory.Catalog.Roster.Order) <= maxRefilledNodeCount {
+		ranges = []changeRange{{}}
+	}
+	return func(done func(isComplete bool)) {
+		pass := &refillPass{services: r.services, shard: shard, pending: ranges}
+		pass.done = func() {
+			if r.passes = r.passes[1:]; len(r.passes) > 0 {
+				r.endpoint.Clock.RunAfterBatch(r.passes[0].requestChanges)
+			}
+			ranges = pass.failed
+			done(len(ranges) == 0)
 		}
-	}}
-	pass.requestChanges()
+		if r.passes = append(r.passes, pass); len(r.passes) == 1 {
+			r.endpoint.Clock.RunAfterBatch(pass.requestChanges)
+		}
+	}
 }
 
-// refillPass reads one shard's feed from its oldest change, up to the position at the start of the pass.
+// refillPass reads ranges of one shard's feed in order.
 type refillPass struct {
 	services
-	shard wire.ShardID
-	// end is zero until the first reply.
-	position, end wire.ChangePosition
-	failureCount  int
-	done          func()
+	shard           wire.ShardID
+	pending, failed []changeRange
+	done            func()
 }
 
 func (p *refillPass) requestChanges() {
+	// A retired cluster serves no feed.
+	if len(p.pending) == 0 || p.directory.Catalog.Succession.IsRetired() {
+		p.done()
+		return
+	}
 	p.groups.CallMember(groupclient.MemberCall{
 		Shard: p.shard, Class: wire.ClassMaintenance, Deadline: p.newOperation(p.shard).Deadline,
 		BuildRequest: func(group wire.GroupAddress) wire.Value {
-			return &wire.ChangesRequest{Group: group, Position: p.position, Prefixes: wire.NewPrefixList([]string{""}), MaxSize: maxReplySize}
+			return &wire.ChangesRequest{Group: group, Position: p.pending[0].position, Prefixes: wire.NewPrefixList([]string{""}), MaxSize: maxReplySize}
 		},
 		Done: func(body wire.Value) {
 			if reply, isReply := body.(*wire.ChangesReply); isReply {
 				p.handleReply(reply)
-			} else if p.failureCount++; p.failureCount < maxRefillFailures {
-				p.endpoint.Clock.RunAfter(failureBackoff, p.requestChanges)
 			} else {
+				p.failed = append(p.failed, p.pending...)
 				p.done()
 			}
 		},
@@ -76,29 +83,52 @@ func (p *refillPass) requestChanges() {
 }
 
 func (p *refillPass) handleReply(reply *wire.ChangesReply) {
-	if p.end == (wire.ChangePosition{}) {
-		p.end = reply.Position
+	current := &p.pending[0]
+	advanceTo := func(sequence uint64) {
+		if current.position.Sequence = sequence; sequence >= current.lastSequence {
+			p.pending = p.pending[1:]
+		}
+		p.requestChanges()
 	}
+	switch err := checkPosition(current.position, reply); {
+	case *current == changeRange{}:
+		*current = changeRange{reply.Position, reply.Position.Sequence}
+		advanceTo(reply.ExpiredSequence)
+	case errors.Is(err, api.ErrCursorReset):
+		advanceTo(current.lastSequence)
+	case err != nil:
+		advanceTo(reply.ExpiredSequence)
+	default:
+		p.restoreReply(reply, func(isComplete bool) {
+			if !isComplete {
+				p.failed = append(p.failed, changeRange{current.position, min(current.lastSequence, reply.LastSequence)})
+			}
+			advanceTo(reply.LastSequence)
+		})
+	}
+}
+
+// restoreReply restores the segments and values of reply. A lost object does not make it incomplete.
+func (p *refillPass) restoreReply(reply *wire.ChangesReply, done func(isComplete bool)) {
+	isComplete := true
+	recordFailure := func() { isComplete = false }
 	rpc.RunParallel(len(reply.Segments), 1, func(index int, done func(error)) {
 		segment := &reply.Segments[index]
-		p.loadSegment(p.newOperation(p.shard), segment, func(changes []wire.Change, _ error) {
-			p.restoreCopies(append(listValues(changes), &segment.Object), done)
+		p.loadSegment(p.newOperation(p.shard), segment, func(changes []wire.Change, err error) {
+			if err == nil {
+				p.restoreCopies(append(listValues(changes), &segment.Object), recordFailure, done)
+				return
+			}
+			isComplete = isComplete && errors.Is(err, api.ErrChangeLost)
+			done(nil)
 		})
 	}, func(error) {
-		p.restoreCopies(listValues(reply.Changes), func(error) {
-			if checkPosition(p.position, reply) != nil {
-				reply.LastSequence = reply.ExpiredSequence
-			}
-			if p.position = (wire.ChangePosition{Generation: p.end.Generation, Sequence: reply.LastSequence}); reply.Position.Generation == p.end.Generation && p.position.Sequence < p.end.Sequence {
-				p.requestChanges()
-			} else {
-				p.done()
-			}
-		})
+		p.restoreCopies(listValues(reply.Changes), recordFailure, func(error) { done(isComplete) })
 	})
 }
 
-func (p *refillPass) restoreCopies(objects []*wire.Reference, done func(error)) {
+// restoreCopies calls onFailure for each of objects that lists this node, and is neither restored nor lost.
+func (p *refillPass) restoreCopies(objects []*wire.Reference, onFailure func(), done func(error)) {
 	objects = slices.DeleteFunc(objects, func(object *wire.Reference) bool { return !slices.Contains(object.Holders.GetNodes(), p.endpoint.Self) })
 	// Large values must not multiply the bytes in transit.
 	parallelism := restoreParallelism
@@ -106,6 +136,17 @@ func (p *refillPass) restoreCopies(objects []*wire.Reference, done func(error)) 
 		parallelism = min(parallelism, 1+2*wire.MaxValueSize/(1+int(object.Size)))
 	}
 	rpc.RunParallel(len(objects), parallelism, func(index int, done func(error)) {
-		p.objects.RestoreCopy(p.newOperation(p.shard), objects[index], func(bool) { done(nil) })
+		p.objects.RestoreCopy(p.newOperation(p.shard), objects[index], func(isRestored bool) {
+			if isRestored {
+				done(nil)
+				return
+			}
+			p.objects.CheckLoss(p.shard, objects[index], func(isLost bool, _ error) {
+				if !isLost {
+					onFailure()
+				}
+				done(nil)
+			})
+		})
 	}, done)
 }

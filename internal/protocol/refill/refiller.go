@@ -54,7 +54,11 @@ type scan struct {
 	earliestPassAt time.Duration
 	// retryDelay preceded the current pass. A complete batch resets it.
 	retryDelay time.Duration
-	// isWaiting is set while the scan waits for an inventory, or for the start of a pass.
+	// needsFeedRefill makes the next pass start the refill of the change feed anew. runFeedPass is nil unless one is
+	// incomplete, and isFeedPassDue until the current pass has run it.
+	needsFeedRefill, isFeedPassDue bool
+	runFeedPass                    func(done func(isComplete bool))
+	// isWaiting is set while the scan waits for an inventory, for the start of a pass, or for runFeedPass.
 	isWaiting      bool
 	restoringCount int
 	// lastMember sent the previous inventory.
@@ -65,8 +69,8 @@ type scan struct {
 type Refiller struct {
 	// OnRefilled runs when no shard needs a refill any more. It must be set before the first refill ends.
 	OnRefilled func()
-	// OnShardRefilled runs before that, for each shard.
-	OnShardRefilled func(wire.ShardID)
+	// NewFeedRefill returns the last step of each pass of a refill, which restores the copies of the change feed.
+	NewFeedRefill func(wire.ShardID) (runPass func(done func(isComplete bool)))
 
 	endpoint  *rpc.Endpoint
 	directory *directory.Directory
@@ -99,16 +103,27 @@ func (r *Refiller) RefillShard(shard wire.ShardID, cause string) {
 	}
 }
 
-// addRefill is addRanges with purposeRefill. It logs the cause if no other refill is running.
+// addRefill is addRanges with purposeRefill, and also covers the change feed. It logs the cause if no other refill is running.
 func (r *Refiller) addRefill(shard wire.ShardID, cause string, ranges ...wire.KeyRange) {
-	if r.refillCount == 0 && len(ranges) > 0 {
+	if len(ranges) == 0 {
+		return
+	}
+	if r.refillCount == 0 {
 		r.endpoint.Logger.Warn("the node checks its copies, and refills the missing ones from its peers", "cause", cause, "first_shard", shard)
 	}
 	r.addRanges(shard, purposeRefill, ranges...)
+	r.scans[shard].needsFeedRefill = true
 }
 
-// IsStalled reports that all that remains of the refill has been unreachable for several passes.
-func (r *Refiller) IsStalled() bool { return r.stall.isStalled() }
+// LacksReachableCopies reports that a shard needs a refill, unless all that remains has been unreachable for several passes.
+func (r *Refiller) LacksReachableCopies() bool {
+	for offset := range r.directory.GetShardCount() {
+		if r.objects.NeedsRefill(wire.ShardID(offset + 1)) {
+			return !r.stall.isStalled()
+		}
+	}
+	return false
+}
 
 // ListRefillingShards returns the data shards whose copies this process has not yet verified or refilled.
 func (r *Refiller) ListRefillingShards() (shards []wire.ShardID) {
@@ -199,6 +214,10 @@ func (r *Refiller) schedulePass(s *scan) {
 			return
 		}
 		s.isWaiting, s.pending, s.nextPass = false, uniteRanges(s.nextPass, r.takeEarlyRanges(s.shard)), nil
+		if s.needsFeedRefill {
+			s.needsFeedRefill, s.runFeedPass = false, r.NewFeedRefill(s.shard)
+		}
+		s.isFeedPassDue = s.runFeedPass != nil
 		r.advanceScan(s)
 	})
 }
@@ -210,7 +229,9 @@ func (r *Refiller) advanceScan(s *scan) {
 	case len(s.pending) > 0:
 		r.requestBatch(s)
 	case s.restoringCount > 0:
-	case len(s.nextPass) > 0:
+	case s.isFeedPassDue:
+		r.startFeedPass(s)
+	case len(s.nextPass) > 0 || s.runFeedPass != nil:
 		if s.purpose == purposeRefill {
 			r.stall.recordRetry(s.shard, r.refillCount)
 		}
@@ -219,6 +240,16 @@ func (r *Refiller) advanceScan(s *scan) {
 	default:
 		r.finishScan(s)
 	}
+}
+
+func (r *Refiller) startFeedPass(s *scan) {
+	s.isWaiting, s.isFeedPassDue = true, false
+	s.runFeedPass(func(isComplete bool) {
+		if s.isWaiting = false; isComplete {
+			s.runFeedPass = nil
+		}
+		r.advanceScan(s)
+	})
 }
 
 func (r *Refiller) requestBatch(s *scan) {
@@ -278,7 +309,6 @@ func (r *Refiller) finishScan(s *scan) {
 func (r *Refiller) finishRefill(shard wire.ShardID) {
 	r.objects.EndRefill(shard)
 	r.stall.removeShard(shard)
-	r.OnShardRefilled(shard)
 	if r.refillCount--; r.refillCount == 0 {
 		r.endpoint.Logger.Info("the data directory has been refilled")
 		r.OnRefilled()
