@@ -1,12 +1,10 @@
 package storage
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -43,13 +41,8 @@ const (
 	doublewriteBufferSize     = 128 * sectorSize
 )
 
-type doublewriteFile struct {
-	vfs.File
-	path string
-	id   fileID
-	// size is the length of the sectors that were synced with a valid checksum.
-	size int64
-}
+// doublewriteFile has only sectors that were synced with a valid checksum.
+type doublewriteFile struct{ *linkedFile }
 
 // doublewriter belongs to the writer goroutine.
 type doublewriter struct {
@@ -96,12 +89,9 @@ func (s *Store) createDoublewriteFiles() error {
 			return err
 		}
 		created := &s.doublewriter.files[index]
-		*created = doublewriteFile{File: file, path: s.getDoublewritePath(index)}
-		info, err := file.Stat()
-		if err != nil {
-			return err
+		if created.linkedFile, err = newLinkedFile(s.fileSystem, s.getDoublewritePath(index), file); err != nil {
+			return errors.Join(err, file.Close())
 		}
-		created.id = getFileID(info)
 		if err := created.growTo(max(pageSize, min(initialDoublewriteSize, s.getDoublewriteLimit()))); err != nil {
 			return err
 		}
@@ -132,17 +122,7 @@ func (f *doublewriteFile) growTo(size int64) error {
 			return err
 		}
 	}
-	f.size = size
 	return f.SyncData()
-}
-
-// checkLink returns an error unless the next start would find the whole file.
-func (f *doublewriteFile) checkLink(fileSystem vfs.FS) error {
-	info, err := fileSystem.Stat(f.path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && (getFileID(info) != f.id || info.Size() < f.size) {
-		return newLostFileError(f.path)
-	}
-	return err
 }
 
 // appendBatch may grow the current file to maxFileSize. It sets hasOverflowed if that is too small.
@@ -182,7 +162,7 @@ func (d *doublewriter) writeBuffer() error {
 func (s *Store) commitAndSync(batch *pebble.Batch) error {
 	d := &s.doublewriter
 	file := &d.files[d.currentIndex]
-	if err := cmp.Or(file.checkLink(s.fileSystem), s.inventory.currentLog.Load().checkIfIdle()); err != nil {
+	if err := s.inventory.currentLog.Load().checkIfIdle(); err != nil {
 		return err
 	}
 	if d.hasOverflowed {
@@ -218,13 +198,13 @@ func (d *doublewriter) switchFiles() {
 
 // closeDoublewriteFiles also deletes them if isLogSynced, so that damage to them cannot stop the next start.
 func (s *Store) closeDoublewriteFiles(isLogSynced bool) (err error) {
-	isDeleting := isLogSynced && s.doublewriter.files[0].File != nil
+	isDeleting := isLogSynced && s.doublewriter.files[0].linkedFile != nil
 	if isDeleting {
 		err = s.position.storeAndSync(s.lastSequence, false)
 		isDeleting = err == nil
 	}
 	for _, file := range s.doublewriter.files {
-		if file.File == nil {
+		if file.linkedFile == nil {
 			continue
 		}
 		if err = errors.Join(err, file.Close()); isDeleting {

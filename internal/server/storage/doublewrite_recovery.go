@@ -78,6 +78,17 @@ func (c *doublewriteContent) mayHideBatch(sequence uint64) bool {
 	return c.hasUnidentifiedBatch || isNextDamaged || c.isPrefilled && isNextPageDamaged
 }
 
+// hasSyncAfter reports that a sync has completed after the batch with sequence. Only a sync pads a page, so a batch that
+// does not directly follow its predecessor was written after one.
+func (c *doublewriteContent) hasSyncAfter(sequence uint64) bool {
+	for candidate, batch := range c.batches {
+		if next, exists := c.batches[candidate+1]; c.isPrefilled && exists && candidate >= sequence && next.offset != batch.offset+countSectors(batch.size)*sectorSize {
+			return true
+		}
+	}
+	return false
+}
+
 // decodeBatch returns nil for a batch that was not completely written, and so not acknowledged. isDamaged reports one
 // that may have been.
 func (c *doublewriteContent) decodeBatch(sequence uint64) (encoded []byte, isDamaged bool) {
@@ -117,7 +128,7 @@ func (s *Store) loadMissingBatches(isPrefilled bool) error {
 	s.missingBatches = nil
 	for sequence := s.lastSequence + 1; ; sequence++ {
 		batch, isDamaged := content.decodeBatch(sequence)
-		if isDamaged {
+		if isDamaged || batch == nil && content.hasSyncAfter(sequence) {
 			return fmt.Errorf("it lacks batch %d, and a DOUBLEWRITE file is missing or damaged at that position, so possibly %w", sequence, errLostData)
 		}
 		if batch == nil {

@@ -17,8 +17,8 @@ import (
 )
 
 // A write and an fsync of an open file succeed after the file was unlinked or its directory was moved, but the
-// next start cannot find the data. Two checks fail the store instead: linkedFile before each commit and each write to a log or
-// the manifest, and fileInventory for all other files. See journal/disk-health.md.
+// next start cannot find the data. Two checks fail the store instead: linkedFile before each write to a file other than a
+// table, and checkInventory for all files. See journal/disk-health.md.
 
 // inventoryInterval is the least time between two checks of the fileInventory.
 const inventoryInterval = time.Second
@@ -135,8 +135,8 @@ func isTableName(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 // checkInventory returns an error if a file of the data directory is missing, replaced or overwritten.
 func (s *Store) checkInventory() error {
-	for _, name := range []string{identityFileName, positionFileName} {
-		if err := s.checkFile(s.fileSystem.PathJoin(s.directory, name), inventoryEntry{}); err != nil {
+	for _, file := range []*linkedFile{s.identityFile, s.position.file, s.doublewriter.files[0].linkedFile, s.doublewriter.files[1].linkedFile} {
+		if err := file.checkIfIdle(); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bufio"
 	"errors"
 	"hash/crc32"
 	"io"
@@ -20,12 +21,16 @@ type linkedFile struct {
 	path       string
 	id         fileID
 
-	mutex        sync.Mutex
-	writtenBytes int64
-	checksum     uint32
-	// modifiedAt is the modification time at which the file was last known to have checksum.
+	mutex sync.Mutex
+	// pageChecksums covers the first size bytes.
+	size          int64
+	pageChecksums []uint32
+	// modifiedAt is the modification time at which the file was last known to have pageChecksums.
 	modifiedAt time.Time
-	isClosed   bool
+	// lastWriteEnd is the end of the last WriteAt.
+	lastWriteEnd int64
+	pageBuffer   [pageSize]byte
+	isClosed     bool
 }
 
 func newLinkedFile(fileSystem vfs.FS, path string, file vfs.File) (*linkedFile, error) {
@@ -36,15 +41,48 @@ func newLinkedFile(fileSystem vfs.FS, path string, file vfs.File) (*linkedFile, 
 	return &linkedFile{File: file, fileSystem: fileSystem, path: path, id: getFileID(info), modifiedAt: info.ModTime()}, nil
 }
 
+// linkConstantFile returns a linkedFile with the present content of path, which supports only checkIfIdle.
+func linkConstantFile(fileSystem vfs.FS, path string) (*linkedFile, error) {
+	info, err := fileSystem.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := readWholeFile(fileSystem, path)
+	linked := &linkedFile{fileSystem: fileSystem, path: path, id: getFileID(info), modifiedAt: info.ModTime()}
+	linked.recordContent(content, 0)
+	return linked, err
+}
+
 func (l *linkedFile) Write(content []byte) (int, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	return l.writeChecked(content, l.size, l.File.Write)
+}
+
+// WriteAt must start at a page boundary up to size, and end at one or at no less than size.
+//
+// An overwrite that coincides with a write leaves no modification time of its own. So WriteAt also reads back the last
+// page of the previous call, which any older image of the file lacks.
+func (l *linkedFile) WriteAt(content []byte, offset int64) (int, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	count, err := l.writeChecked(content, offset, func(content []byte) (int, error) { return l.File.WriteAt(content, offset) })
+	if err == nil && l.lastWriteEnd > 0 {
+		index := (l.lastWriteEnd - 1) / pageSize
+		err = l.checkPage(io.NewSectionReader(l.File, index*pageSize, pageSize), index)
+	}
+	l.lastWriteEnd = offset + int64(count)
+	return count, err
+}
+
+func (l *linkedFile) writeChecked(content []byte, offset int64, write func([]byte) (int, error)) (int, error) {
 	if err := l.checkContent(); err != nil {
 		return 0, err
 	}
-	l.checksum = crc32.Update(l.checksum, castagnoliTable, content)
-	count, err := l.File.Write(content)
-	if l.writtenBytes += int64(count); err != nil {
+	// vfs.File.Write may modify content.
+	l.recordContent(content, offset)
+	count, err := write(content)
+	if err != nil {
 		l.isClosed = true
 		return count, err
 	}
@@ -53,6 +91,20 @@ func (l *linkedFile) Write(content []byte) (int, error) {
 		l.modifiedAt = info.ModTime()
 	}
 	return count, err
+}
+
+func (l *linkedFile) recordContent(content []byte, offset int64) {
+	for len(content) > 0 {
+		index, count := int(offset/pageSize), min(len(content), pageSize-int(offset%pageSize))
+		if index == len(l.pageChecksums) {
+			l.pageChecksums = append(l.pageChecksums, 0)
+		} else if offset%pageSize == 0 {
+			l.pageChecksums[index] = 0
+		}
+		l.pageChecksums[index] = crc32.Update(l.pageChecksums[index], castagnoliTable, content[:count])
+		content, offset = content[count:], offset+int64(count)
+	}
+	l.size = max(l.size, offset)
 }
 
 func (l *linkedFile) Close() error {
@@ -77,10 +129,10 @@ func (l *linkedFile) checkIfIdle() error {
 // checkContent reads the file only if its modification time has changed, which a preallocation also causes.
 func (l *linkedFile) checkContent() error {
 	info, err := l.fileSystem.Stat(l.path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && (getFileID(info) != l.id || info.Size() < l.writtenBytes) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (getFileID(info) != l.id || info.Size() < l.size) {
 		return newLostFileError(l.path)
 	}
-	if err != nil || l.writtenBytes == 0 || info.ModTime().Equal(l.modifiedAt) {
+	if err != nil || l.size == 0 || info.ModTime().Equal(l.modifiedAt) {
 		return err
 	}
 	file, err := l.fileSystem.Open(l.path)
@@ -90,14 +142,22 @@ func (l *linkedFile) checkContent() error {
 	} else if err != nil {
 		return err
 	}
-	hash := crc32.New(castagnoliTable)
-	_, err = io.CopyN(hash, file, l.writtenBytes)
-	if err := errors.Join(err, file.Close()); err != nil {
-		return err
+	reader := bufio.NewReaderSize(file, tableScanSize)
+	for index := int64(0); index < int64(len(l.pageChecksums)) && err == nil; index++ {
+		err = l.checkPage(reader, index)
 	}
-	if hash.Sum32() != l.checksum {
+	if err = errors.Join(err, file.Close()); err == nil {
+		l.modifiedAt = info.ModTime()
+	}
+	return err
+}
+
+// checkPage reads the page with the given index from reader.
+func (l *linkedFile) checkPage(reader io.Reader, index int64) error {
+	content := l.pageBuffer[:min(pageSize, l.size-index*pageSize)]
+	_, err := io.ReadFull(reader, content)
+	if isAnyError(err, io.EOF, io.ErrUnexpectedEOF) || err == nil && crc32.Checksum(content, castagnoliTable) != l.pageChecksums[index] {
 		return newLostFileError(l.path)
 	}
-	l.modifiedAt = info.ModTime()
-	return nil
+	return err
 }

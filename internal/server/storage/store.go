@@ -72,6 +72,7 @@ type Store struct {
 	hasUnsyncedWrites  bool
 	inventoryCheckedAt time.Time
 	inventory          fileInventory
+	identityFile       *linkedFile
 	position           syncedPosition
 	doublewriter       doublewriter
 	freeSpace          freeSpaceMonitor
@@ -207,6 +208,9 @@ func (s *Store) openAs(owner Owner) error {
 		if err := writeIdentity(s.fileSystem, s.directory, claimed); err != nil {
 			return err
 		}
+	}
+	if s.identityFile, err = linkConstantFile(s.fileSystem, s.fileSystem.PathJoin(s.directory, identityFileName)); err != nil {
+		return err
 	}
 	return s.createDoublewriteFiles()
 }

@@ -22,7 +22,7 @@ const (
 // is damaged, truncated or deleted for one whose end was never synced, and opens without those batches.
 //
 // It is never ahead of the log, and is exact after Close. While the store is open, the doublewrite files cover the later batches.
-type syncedPosition struct{ file vfs.File }
+type syncedPosition struct{ file *linkedFile }
 
 // encodePosition has a constant size within one sector, so an overwrite is atomic.
 func encodePosition(sequence uint64, needsDoublewrite bool) []byte {
@@ -61,9 +61,13 @@ func (s *Store) checkSyncedSequence(sequence uint64) error {
 }
 
 // openSyncedPosition creates or updates the position file. Every batch must be synced.
-func (s *Store) openSyncedPosition() (err error) {
-	if s.position.file, err = s.fileSystem.OpenReadWrite(s.getPositionPath(), vfs.WriteCategoryUnspecified); err != nil {
+func (s *Store) openSyncedPosition() error {
+	file, err := s.fileSystem.OpenReadWrite(s.getPositionPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return err
+	}
+	if s.position.file, err = newLinkedFile(s.fileSystem, s.getPositionPath(), file); err != nil {
+		return errors.Join(err, file.Close())
 	}
 	if err := s.position.storeAndSync(s.lastSequence, false); err != nil {
 		return err
