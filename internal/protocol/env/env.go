@@ -92,7 +92,7 @@ type Disk interface {
 	// Copies in that range may then be missing or have other bytes. Until the writes of onDamage are durable, each
 	// start repeats the call. The loss of any other key stops the node.
 	SetDamageHandler(onDamage func(firstKey, lastKey []byte))
-	// IsVerifying reports that the disk has not yet verified its checksums since the start, or has damage to report.
+	// IsVerifying reports that the disk has not verified its checksums since the start or for too long, or has damage to report.
 	IsVerifying() bool
 	// IsOverloaded reports that free space is low or the write queue is long or stalled. The node then
 	// declines new copies, and avoids new groups.

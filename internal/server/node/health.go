@@ -41,6 +41,13 @@ func (n *Node) probeDisk(report *wire.NodeReport, done func()) {
 	})
 }
 
+// probeTables lets the report of a small data directory show the damage that it has now.
+func (n *Node) probeTables(_ *wire.NodeReport, done func()) {
+	runProbe(n.loop, done, func(complete func(func())) {
+		n.store.ScrubIfSmall(func() { complete(func() {}) })
+	})
+}
+
 // reportProcess adds what the node knows without a probe.
 func (n *Node) reportProcess(report *wire.NodeReport) {
 	report.SoftwareVersion = release.GetVersion()

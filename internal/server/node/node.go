@@ -203,6 +203,7 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 			n.core.AddReporter(n.reportProcess)
 			n.core.SetTrafficReporter(n.getTrafficReport)
 			n.core.AddProbe(n.probeDisk)
+			n.core.AddProbe(n.probeTables)
 			n.core.AddProbe(n.probeCertificates)
 		}
 		results <- err

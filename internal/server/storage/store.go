@@ -55,6 +55,7 @@ type Store struct {
 	// databaseOptions has the defaults filled in.
 	databaseOptions *pebble.Options
 	checker         tableChecker
+	scrubber        *scrubber
 	diskID          wire.DiskID
 	cacheSize       int64
 	fileLimit       int
@@ -135,6 +136,7 @@ func Open(options Options) (*Store, error) {
 	store.workers.Go(store.runReclaimer)
 	store.workers.Go(store.runWriter)
 	store.workers.Go(store.runTableChecker)
+	store.workers.Go(store.runScrubber)
 	for range readerCount {
 		store.workers.Go(store.runReader)
 	}
@@ -158,6 +160,7 @@ func newStore(options Options) *Store {
 		failure:     newFailureState(options.Directory),
 		inventory:   fileInventory{files: map[string]inventoryEntry{}},
 		checker:     tableChecker{queued: map[string]error{}, intactCheckCounts: map[string]int{}, wakeSignal: make(chan struct{}, 1)},
+		scrubber:    newScrubber(),
 		freeSpace: freeSpaceMonitor{
 			fileSystem: options.FileSystem, directory: options.Directory, logger: options.Logger, origin: time.Now(),
 		},

@@ -19,8 +19,8 @@ const (
 	checkRetryDelay     = time.Second
 )
 
-// tableChecker verifies every table after Open, and each one again that Pebble finds damaged or another program
-// modifies. Pebble cannot compact a table with a damaged block. See journal/bug-damaged-block-stops-node.md.
+// tableChecker verifies every table after Open, and each one again that Pebble or the scrubber finds damaged or another
+// program modifies. Pebble cannot compact a table with a damaged block. See journal/bug-damaged-block-stops-node.md.
 type tableChecker struct {
 	mutex sync.Mutex
 	// queued maps the name of each file that awaits a check to the error that Pebble reported for it, or to nil.
@@ -66,7 +66,7 @@ func (s *Store) SetDamageHandler(onDamage func(firstKey, lastKey []byte)) {
 }
 
 // IsVerifying implements env.Disk.
-func (s *Store) IsVerifying() bool { return s.checker.isBusy.Load() }
+func (s *Store) IsVerifying() bool { return s.checker.isBusy.Load() || s.scrubber.isOverdue() }
 
 func (s *Store) getDamagePath() string { return s.fileSystem.PathJoin(s.directory, damageFileName) }
 
