@@ -2,6 +2,8 @@ package storage
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -88,7 +90,8 @@ func (s *Store) scrubTables() error {
 		return err
 	}
 	onScrubbed := c.startPass(s.database.Metrics().Total().TablesSize)
-	for name := range tables {
+	// The order is constant, so that one pass separates two checks of a table.
+	for _, name := range slices.Sorted(maps.Keys(tables)) {
 		isIntact := s.scrubTable(name)
 		if s.reclaimer.lifetime.Err() != nil {
 			return nil
