@@ -32,7 +32,9 @@ func startFeedRefill(t *testing.T) (f *fixture, node wire.NodeID, superseded *si
 	f = startFixture(t, config)
 	superseded, node = f.save(f.NewPut(0, objectSize)), f.getNonMembers()[0]
 	f.save(f.NewPut(0, objectSize))
-	blocked = dropMessages(f, func(_ message, reply *wire.GetReply) bool { return string(reply.Data) == string(superseded.Request.Value) })
+	blocked = dropMessages(f, func(_ message, reply *wire.GetReply) bool {
+		return string(reply.Data) == string(superseded.Request.Value)
+	})
 	f.WipeDisk(node)
 	f.Restart(node)
 	f.waitForMessage("the fetch of the superseded value", blocked)
