@@ -33,7 +33,11 @@ so a cluster that was created with several nodes never has a roster of one. It s
 Deleting the beacons was the plan, and would have saved about 130 lines. But a cluster that an earlier release grew may still have a snapshot from before, and this program opens it.
 The original bug would have returned for them. The cluster file does not say which release created it, so a new cluster of one keeps the wait of 1.2 s too.
 
-**What remains.** In a cluster that an earlier release grew, such a snapshot still serves while no beacon reaches it.
+**The last case.** In a cluster that an earlier release grew, such a snapshot still served while no beacon reached it. The argument above assumed that an old directory of one node must start unattended, but only
+those from before format 7 can precede a growth. The server now refuses such a directory, before it changes it, until the operator passes `--confirm-single-node` once. The raised format version is the record, and a snapshot lacks it.
+That costs one manual start at the upgrade of a real cluster of one. It cannot help if an earlier program opens the snapshot.
 
-**Tests.** `TestClusterOfOneMovesToALargerClusterOnlyByABackup` and `TestClusterOfTwoGrowsButDoesNotShrink`. For a grown cluster, `TestFirstNodeFromBeforeGrowthDoesNotServeAlone`,
-`TestGroupOfOneRecoversOnlyWithTheWholeRoster` and `TestOnlyAuthenticBeaconsAreReported`. `TestIsolatedFirstNodeFromBeforeGrowthServesNoOldValue` is the expected failure of what remains.
+The exit at a beacon and the wait of 1.2 s are gone, because an insider could use the exit. [One rule for any first nodes](bug-founders-serve-old-values.md) replaced them.
+
+**Tests.** `TestClusterOfOneMovesToALargerClusterOnlyByABackup` and `TestClusterOfTwoGrowsButDoesNotShrink`. For a grown cluster, `TestSingleNodeOfAnEarlierFormatNeedsAConfirmation`, `TestFirstNodeFromBeforeGrowthDoesNotServeAlone`,
+`TestGroupOfOneRecoversOnlyWithTheWholeRoster` and `TestOnlyAuthenticBeaconsAreReported`.

@@ -121,7 +121,7 @@ func TestSingleNodeOfFormat1Opens(t *testing.T) {
 	t.Parallel()
 	directory, manifest := extractArchive(t, singleNodeFixturePath)
 	node := configureFixtureNode(t, directory, findFreePorts(t, 3), "")
-	server := node.startServeAndWait(t)
+	server := node.startServeAndWait(t, "--confirm-single-node")
 	requireFixtureContent(t, node, manifest)
 	addRecord(t, node, &manifest)
 

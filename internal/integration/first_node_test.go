@@ -2,14 +2,12 @@ package integration
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
-	"syscall"
+	"strings"
 	"testing"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
@@ -79,33 +77,30 @@ func TestFirstNodeFromBeforeGrowthDoesNotServeAlone(t *testing.T) {
 	t.Parallel()
 	c := growAndRollBackFirstNode(t)
 	c.startNode(0)
-	waitUntil(t, "node 0 exits", c.nodes[0].hasExited)
-	c.nodes[0].requireExit(t, 78, "when this node was alone")
+	waitUntil(t, "node 0 waits for a later node", func() bool {
+		status := c.startCommandAt(c.getAdminURL(0), c.token, "status")
+		<-status.exited
+		return strings.Contains(status.stdout.String(), "proof of access")
+	})
+	requireContains(t, c.nodes[0].stderr.String(), "from before a growth")
+	requireStatus(t, http.StatusServiceUnavailable, http.MethodGet, c.getURL(0)+"/v1/kv/key", "")
 
-	requireNoError(t, os.RemoveAll(c.getNodePath(0, "data")))
+	c.nodes[0].stop(t)
 	c.copyClusterFile(0)
 	c.startNode(0)
 	c.waitUntilReady(0)
 	requireValue(t, c.getURL(0), "key", "new")
 }
 
-func TestIsolatedFirstNodeFromBeforeGrowthServesNoOldValue(t *testing.T) {
+// The fixture equals a snapshot from before a growth, and no beacon reaches it.
+func TestSingleNodeOfAnEarlierFormatNeedsAConfirmation(t *testing.T) {
 	t.Parallel()
-	c := growAndRollBackFirstNode(t)
-	signalAddedNodes := func(signal syscall.Signal) {
-		for _, added := range c.nodes[1:3] {
-			requireNoError(t, added.command.Process.Signal(signal))
-		}
+	directory, _ := extractArchive(t, singleNodeFixturePath)
+	single := configureFixtureNode(t, directory, findFreePorts(t, 3), "")
+	// The first refusal must not upgrade the directory.
+	for range 2 {
+		server := single.startServe(t)
+		waitUntil(t, "the node exits", server.hasExited)
+		server.requireExit(t, 78, "--confirm-single-node")
 	}
-	signalAddedNodes(syscall.SIGSTOP)
-	c.startNode(0)
-	c.waitUntilReady(0)
-	var violation error
-	if status, body := sendRequest(http.MethodGet, c.getURL(0)+"/v1/kv/key", "", ""); status == http.StatusOK && body != "new" {
-		violation = fmt.Errorf("node 0 returned %q after the write of \"new\"", body)
-	}
-	signalAddedNodes(syscall.SIGCONT)
-	waitUntil(t, "node 0 exits", c.nodes[0].hasExited)
-	c.nodes[0].requireExit(t, 78, "when this node was alone")
-	knownbug.ExpectFailure(t, "bug-first-node-serves-alone", violation)
 }

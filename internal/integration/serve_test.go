@@ -32,13 +32,13 @@ func (n singleNode) startClusterInit(t *testing.T) *process {
 	return startProcess(t, "cluster", "init", "--roster", n.getPath("roster.yaml"), "--output", n.getPath("cluster.yaml"))
 }
 
-func (n singleNode) startServe(t *testing.T) *process {
-	return startProcess(t, "serve", "--config", n.getPath("config.yaml"))
+func (n singleNode) startServe(t *testing.T, flags ...string) *process {
+	return startProcess(t, append([]string{"serve", "--config", n.getPath("config.yaml")}, flags...)...)
 }
 
-func (n singleNode) startServeAndWait(t *testing.T) *process {
+func (n singleNode) startServeAndWait(t *testing.T, flags ...string) *process {
 	t.Helper()
-	server := n.startServe(t)
+	server := n.startServe(t, flags...)
 	waitUntil(t, "the node is ready", func() bool {
 		if server.hasExited() {
 			t.Fatalf("serve ended: %v", server.command.ProcessState)

@@ -23,6 +23,7 @@ var errStopTimeout = errors.New("the node did not stop in time, and exits withou
 
 func newServeCommand() *cobra.Command {
 	var configPath string
+	var isSingleNodeConfirmed bool
 	command := &cobra.Command{
 		Use:   "serve --config FILE",
 		Short: "Run a node",
@@ -31,14 +32,17 @@ func newServeCommand() *cobra.Command {
 Exit code 78 means that a restart cannot help: the configuration is invalid, or the data
 directory is damaged or belongs to another node. The last message says what to do.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return runServe(command, configPath) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runServe(command, configPath, isSingleNodeConfirmed)
+		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", `configuration file that "shiftkv node init" created`)
+	command.Flags().BoolVar(&isSingleNodeConfirmed, "confirm-single-node", false, "confirm, at the first start after an upgrade from format 6 or earlier, that the cluster has only ever had this node")
 	requireFlag(command, "config")
 	return command
 }
 
-func runServe(command *cobra.Command, configPath string) error {
+func runServe(command *cobra.Command, configPath string, isSingleNodeConfirmed bool) error {
 	signals.Discard(syscall.SIGHUP)
 	ctx, stop := signals.NewStopContext(command.Context())
 	defer stop()
@@ -46,6 +50,7 @@ func runServe(command *cobra.Command, configPath string) error {
 	if err != nil {
 		return &node.ConfigurationError{Cause: err}
 	}
+	configuration.IsSingleNodeConfirmed = isSingleNodeConfirmed
 	queue := logqueue.New(command.ErrOrStderr())
 	defer queue.FlushLines()
 	command.SetErr(logqueue.FlushingWriter{Queue: queue})

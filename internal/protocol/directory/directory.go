@@ -35,6 +35,7 @@ type Directory struct {
 	refreshes    hedging.Limiter
 	createdAt    wire.Timestamp
 	requests     rotationRequests
+	beacon       beaconRecord
 }
 
 // Load reads the directory from the disk, over the origin. genesis differs from that of the origin at most in its later roster.

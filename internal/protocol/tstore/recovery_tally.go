@@ -9,33 +9,50 @@ import (
 // DefaultSmallClusterLimit is the least roster of which 10% is a node. From there on, a blocked member must not prevent a recovery.
 const DefaultSmallClusterLimit = 10
 
+// maxWitnessCount bounds the nodes outside its group that one round asks.
+const maxWitnessCount = 37
+
 // recoveryTally counts the replies of one recovery round.
 type recoveryTally struct {
 	*membership
 	// missingNodes have not replied. blankNodes have replied from another disk than the descriptor's.
-	missingNodes, blankNodes  []wire.NodeID
-	replyCount, requiredCount int
-	highestTerm               uint64
-	newest, committed         wire.Position
+	missingNodes, blankNodes []wire.NodeID
+	// replyCount counts members. Up to spareWitnessCount of the other nodes need not reply.
+	replyCount, spareWitnessCount int
+	highestTerm                   uint64
+	newest, committed             wire.Position
 	// logEnds has RecoveryReply.Last of the members that are not blank. currentCount counts RecoveryReply.IsCurrent.
 	logEnds               []wire.Position
 	currentCount          int
 	hasUnverifiedRecovery bool
 }
 
-// newRecoveryTally expects replies from the members. A group of one expects them from the whole roster: its
-// disk may date from before the cluster grew, and no other member can tell it so.
+// newRecoveryTally expects replies from the members, and from the witnesses of a growth.
 func newRecoveryTally(m *membership) *recoveryTally {
-	tally := &recoveryTally{membership: m, missingNodes: slices.Clone(m.nodes), requiredCount: m.quorums.Recovery}
-	if len(m.nodes) == 1 {
-		for _, node := range m.directory.Catalog.Roster.Nodes {
-			if node.ID != m.endpoint.Self {
-				tally.missingNodes = append(tally.missingNodes, node.ID)
-				tally.requiredCount++
-			}
-		}
+	tally := &recoveryTally{membership: m}
+	witnesses := m.drawWitnesses()
+	// A minority of blocked witnesses must not prevent the recovery. A group of one has no other source.
+	if tally.spareWitnessCount = max(0, len(witnesses)-1) / 2; len(m.nodes) == 1 {
+		tally.spareWitnessCount = 0
 	}
+	if unknown, exists := m.directory.FindUnknownNode(); exists {
+		witnesses, tally.spareWitnessCount = append(witnesses, unknown), 0
+	}
+	tally.missingNodes = slices.Concat(m.nodes, witnesses)
 	return tally
+}
+
+// drawWitnesses returns other nodes if the cluster has outgrown this group, so that a whole quorum of its members is within
+// the cluster's k. Their disks may all precede the growth, and only another node can then name the later group.
+func (m *membership) drawWitnesses() []wire.NodeID {
+	if len(m.nodes) > 1 && m.quorums.Recovery > m.directory.GetGrownRollbackLimit() {
+		return nil
+	}
+	witnesses := excludeNodes(wire.ListNodeIDs(m.directory.Catalog.Roster.Nodes), m.nodes...)
+	if len(witnesses) > maxWitnessCount {
+		m.endpoint.Random.Shuffle(len(witnesses), func(first, second int) { witnesses[first], witnesses[second] = witnesses[second], witnesses[first] })
+	}
+	return witnesses[:min(len(witnesses), maxWitnessCount)]
 }
 
 // addReply counts the first reply of each node.
@@ -44,15 +61,19 @@ func (t *recoveryTally) addReply(node wire.NodeID, reply *wire.RecoveryReply) {
 		return
 	}
 	t.missingNodes = excludeNodes(t.missingNodes, node)
+	member := t.descriptor.FindMember(node)
+	if member < 0 {
+		return
+	}
 	t.replyCount++
 	t.highestTerm, t.newest = max(t.highestTerm, reply.Term), t.newest.GetNewer(reply.Last)
 	t.committed, t.hasUnverifiedRecovery = t.committed.GetNewer(reply.Committed), t.hasUnverifiedRecovery || reply.HasUnverifiedRecovery
 	if reply.IsCurrent {
 		t.currentCount++
 	}
-	if member := t.descriptor.FindMember(node); member >= 0 && reply.Disk != t.descriptor.Members[member].Disk {
+	if reply.Disk != t.descriptor.Members[member].Disk {
 		t.blankNodes = append(t.blankNodes, node)
-	} else if member >= 0 {
+	} else {
 		t.logEnds = append(t.logEnds, reply.Last)
 	}
 }
@@ -87,15 +108,15 @@ func (t *recoveryTally) hasQuorum(waivedNodes []wire.NodeID) bool {
 	if t.isVerified() && len(t.nodes) > 1 {
 		return t.replyCount >= t.majority
 	}
-	waivedCount := len(t.missingNodes)
+	waivedCount := len(t.nodes) - t.replyCount
 	if len(excludeNodes(t.missingNodes, waivedNodes...)) > 0 {
-		if t.needsAllMembers() {
+		if t.needsAllMembers() || len(excludeNodes(t.missingNodes, t.nodes...)) > t.spareWitnessCount {
 			return false
 		}
 		waivedNodes, waivedCount = nil, 0
 	}
 	excessBlankCount := max(0, len(excludeNodes(t.blankNodes, waivedNodes...))-t.quorums.RollbackLimit)
-	return t.replyCount >= t.majority && t.replyCount+waivedCount-excessBlankCount >= t.requiredCount
+	return t.replyCount >= t.majority && t.replyCount+waivedCount-excessBlankCount >= t.quorums.Recovery
 }
 
 func (t *recoveryTally) listAwaitedNodes() []wire.NodeID {

@@ -46,6 +46,8 @@ type Node struct {
 	LogLevel      slog.Level
 	// IsLogJSON selects JSON Lines instead of key=value pairs.
 	IsLogJSON bool
+	// IsSingleNodeConfirmed is the flag --confirm-single-node of "shiftkv serve". The file has no such field.
+	IsSingleNodeConfirmed bool
 }
 
 // TLSFiles names a PEM certificate chain and its private key. The zero value selects plain HTTP.

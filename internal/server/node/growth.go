@@ -2,23 +2,21 @@ package node
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+	"github.com/jorvik-press/shiftkv/internal/server/storage"
 )
 
-// Before format 7, a cluster of one could grow, and copies of its first node's files may still exist. A node with those
-// files knows no peer to ask. IDs only grow, so it has the lowest ID of any later roster, and the next nodes send it
-// beacons. No other cluster has ever had a roster of one, or sends beacons. See journal/bug-first-node-serves-alone.md.
-const (
-	beaconInterval    = 400 * time.Millisecond
-	beaconSenderCount = 8
-	// beaconTimeout is how long a node that is alone in its roster waits for a beacon before it opens its listeners.
-	beaconTimeout = 3 * beaconInterval
-)
+// A few nodes with all their files from before a growth are a whole cluster to each other, and know no later node to ask.
+// So the later nodes send them beacons. See journal/bug-founders-serve-old-values.md.
+const beaconInterval = 200 * time.Millisecond
 
 // getBeaconKey returns bytes that all cluster files of a cluster share, and that clients do not have.
 func getBeaconKey(genesis wire.Genesis) []byte {
@@ -29,42 +27,36 @@ func getBeaconKey(genesis wire.Genesis) []byte {
 	return key
 }
 
-func (n *Node) getCatalog(ctx context.Context) (api.Catalog, error) {
-	return api.Call(ctx, n, func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(false, done) })
-}
-
-// sendBeacons returns when ctx ends, or at once if the cluster was created with several nodes.
+// sendBeacons returns when ctx ends, or at once on one of the cluster's first nodes.
 func (n *Node) sendBeacons(ctx context.Context, genesis wire.Genesis, self wire.NodeID) {
-	for len(genesis.Nodes) == 1 && sleepUntilDone(ctx, beaconInterval) {
-		catalog, _ := n.getCatalog(ctx) // After an error, the roster is empty.
-		nodes := catalog.Nodes[:min(len(catalog.Nodes), 1+beaconSenderCount)]
-		if slices.IndexFunc(nodes, func(node wire.Node) bool { return node.ID == self }) > 0 {
-			n.transport.SendBeacon(nodes[0].ID)
+	for int(self) >= len(genesis.Nodes) && sleepUntilDone(ctx, beaconInterval) {
+		// An error means that ctx has ended.
+		receivers, _ := api.Call(ctx, n, func(_ api.Operations, done func([]wire.NodeID, error)) {
+			done(n.core.DrawBeaconReceivers(&genesis), nil)
+		})
+		for _, receiver := range receivers {
+			n.transport.SendBeacon(receiver)
 		}
 	}
 }
 
-// handleBeacon ends the node if its catalog has never had sender. A node that was removed may still send beacons.
 func (n *Node) handleBeacon(sender wire.NodeID) {
 	n.loop.Run(func() {
-		n.core.GetCatalog(false, func(catalog api.Catalog, _ error) {
-			if sender >= catalog.NextNodeID && len(n.outdatedRoster) == 0 {
-				n.outdatedRoster <- &ConfigurationError{Cause: fmt.Errorf("the cluster has node %d, but the data directory and the cluster file are from "+
-					`a time when this node was alone: start it with an empty data directory, and the cluster.yaml from "shiftkv cluster export"`, sender)}
-			}
-		})
+		if n.core.HandleBeacon(sender) {
+			n.logger.Error(`a node that this one has never known says that it is in the cluster, so this node's files may be from before a growth. `+
+				`If the cluster has that node, restart this one with the cluster.yaml from "shiftkv cluster export" of that node`, "sender", sender)
+		}
 	})
 }
 
-// waitForBeacons returns an error if the node is alone in its roster, and the cluster has grown.
-func (n *Node) waitForBeacons() error {
-	if !n.startsAlone {
+// checkSingleNodeUpgrade refuses an unconfirmed data directory of a cluster of one from before format 7. Such a cluster could
+// grow, so the directory may be a snapshot from before that. Opening it records the confirmation, because it raises the format.
+func checkSingleNodeUpgrade(configuration config.Node, genesis wire.Genesis, fileSystem vfs.FS) error {
+	isAlone := len(config.GetLatestRoster(genesis)) == 1
+	if !isAlone || configuration.IsSingleNodeConfirmed || !storage.HasEarlierFormat(fileSystem, configuration.DataDirectory) {
 		return nil
 	}
-	select {
-	case err := <-n.outdatedRoster:
-		return err
-	case <-time.After(beaconTimeout):
-		return nil
-	}
+	return errors.New(`the data directory is from a release in which a cluster of one node could grow, and the cluster file has one node. ` +
+		`If no node was ever added, run "shiftkv serve" once with --confirm-single-node. ` +
+		`Otherwise these files precede the growth: start the node with the cluster.yaml from "shiftkv cluster export"`)
 }

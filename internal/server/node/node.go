@@ -46,11 +46,8 @@ type Node struct {
 	// isListening is set after server. Peers can ask for a report before that.
 	isListening atomic.Bool
 	// stopAgent returns once the rosterAgent has ended.
-	stopAgent func()
-	// startsAlone reports a roster of one node at the start. Only the event loop sends to outdatedRoster, which holds one error.
-	startsAlone    bool
-	outdatedRoster chan error
-	cacheCheck     cacheCheck
+	stopAgent  func()
+	cacheCheck cacheCheck
 }
 
 var _ api.Backend = (*Node)(nil)
@@ -72,6 +69,9 @@ func StartOnFileSystem(configuration config.Node, logger *slog.Logger, fileSyste
 	if err != nil {
 		return nil, &ConfigurationError{Cause: err}
 	}
+	if err := checkSingleNodeUpgrade(configuration, loaded.genesis, fileSystem); err != nil {
+		return nil, &ConfigurationError{Cause: err}
+	}
 	divided, err := getResources(configuration, len(config.GetLatestRoster(loaded.genesis)))
 	if err != nil {
 		return nil, &ConfigurationError{Cause: err}
@@ -80,7 +80,6 @@ func StartOnFileSystem(configuration config.Node, logger *slog.Logger, fileSyste
 	limitRuntimeMemory(divided.memoryLimit)
 	raiseTimerSlack()
 	n := &Node{logger: logger.With("node", loaded.self.ID), resources: divided, shutdownDelay: configuration.ShutdownDelay}
-	n.outdatedRoster = make(chan error, 1)
 	if n.loop, err = eventloop.NewWithSystemTimer(eventloop.Hooks{EndBatch: n.endBatch, Flush: n.flushBatch}); err != nil {
 		return nil, err
 	}
@@ -138,9 +137,6 @@ func (n *Node) startComponents(configuration config.Node, loaded identity, fileS
 		return err
 	}
 	n.transport.Start(n.deliverMessages)
-	if err := n.waitForBeacons(); err != nil {
-		return err
-	}
 	service := &admin.Service{Backend: n, Genesis: loaded.genesis}
 	n.server, err = httpapi.Start(httpapi.Config{
 		Genesis:              loaded.genesis,
@@ -198,7 +194,6 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 			MaxFollowers: n.resources.getMaxFollowers(),
 		})
 		if n.served.Node = n.core; err == nil {
-			n.startsAlone = len(n.core.GetNodeStatus().Nodes) == 1
 			n.core.AddReporter(n.served.reportReadiness)
 			n.core.AddReporter(n.reportProcess)
 			n.core.SetTrafficReporter(n.getTrafficReport)
@@ -271,15 +266,13 @@ func (n *Node) GetTransportCounters() transport.Counters { return n.transport.Ge
 // GetSentDatagramCounts returns the totals by kind.
 func (n *Node) GetSentDatagramCounts() map[string]uint64 { return n.transport.GetSentDatagramCounts() }
 
-// Wait blocks until ctx ends, the store or the transport fails, or the roster proves outdated, and then stops the node.
+// Wait blocks until ctx ends, or the store or the transport fails, and then stops the node.
 // When ctx ends, the node fails /readyz but serves for its shutdown delay, the requests in progress then get
 // DrainTimeout while its peers take over its work, and the result is nil. Wait must be called exactly once.
 func (n *Node) Wait(ctx context.Context) error {
 	drainTimeout, waitForHandover := DrainTimeout, func() {}
 	var failure error
 	select {
-	case failure = <-n.outdatedRoster:
-		drainTimeout = 0
 	case failure = <-n.transport.Failures():
 		drainTimeout = 0
 	case <-ctx.Done():

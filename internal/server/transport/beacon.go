@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -12,6 +13,10 @@ const (
 	// packetBeacon tells a node that the sender is in its cluster. It needs no session, so the receiver's roster may lack the sender.
 	packetBeacon packetType = 5
 	beaconSize              = packetPrefixSize + sha256.Size
+	// maxBeaconPeerCount is that of a cluster of 9 nodes. A larger one must recover under attack, and an insider can forge a beacon.
+	maxBeaconPeerCount = 8
+	// minBeaconInterval bounds the calls of Config.OnBeacon under a flood.
+	minBeaconInterval = 50 * time.Millisecond
 )
 
 func (t *Transport) encodeBeacon(sender wire.NodeID) []byte {
@@ -36,21 +41,21 @@ func (t *Transport) SendBeacon(to wire.NodeID) {
 }
 
 // handleBeacon reports whether datagram is a beacon of this cluster, and passes its sender to Config.OnBeacon.
-func (t *Transport) handleBeacon(datagram []byte) bool {
-	if t.onBeacon == nil || len(datagram) != beaconSize || packetType(datagram[1]) != packetBeacon {
+func (r *receiver) handleBeacon(datagram []byte) bool {
+	if r.onBeacon == nil || len(datagram) != beaconSize || packetType(datagram[1]) != packetBeacon {
 		return false
 	}
 	sender := wire.NodeID(binary.BigEndian.Uint16(datagram[2:]))
-	t.mutex.Lock()
-	hasPeers := len(t.peers) > 0
-	t.mutex.Unlock()
-	// A node with peers learns the roster from them, so a flood of beacons costs it no hashing.
-	if hasPeers {
+	r.mutex.Lock()
+	isIgnored := len(r.peers) > maxBeaconPeerCount || r.peers[sender] != nil
+	r.mutex.Unlock()
+	if isIgnored || r.now < r.nextBeaconAt {
 		return true
 	}
-	isAuthentic := hmac.Equal(datagram, t.encodeBeacon(sender))
+	isAuthentic := hmac.Equal(datagram, r.encodeBeacon(sender))
 	if isAuthentic {
-		t.onBeacon(sender)
+		r.nextBeaconAt = r.now + minBeaconInterval
+		r.onBeacon(sender)
 	}
 	return isAuthentic
 }

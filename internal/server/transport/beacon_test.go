@@ -9,7 +9,7 @@ import (
 
 func TestOnlyAuthenticBeaconsAreReported(t *testing.T) {
 	var senders []wire.NodeID
-	local := &Transport{beaconKey: []byte("key"), onBeacon: func(sender wire.NodeID) { senders = append(senders, sender) }}
+	local := newReceiver(&Transport{beaconKey: []byte("key"), onBeacon: func(sender wire.NodeID) { senders = append(senders, sender) }})
 	otherCluster := &Transport{beaconKey: []byte("other key")}
 	changedSender := local.encodeBeacon(3)
 	changedSender[packetPrefixSize-1]++

@@ -17,6 +17,8 @@ type receiver struct {
 	replies  *sendBatch
 	messages []Message
 	now      time.Duration
+	// nextBeaconAt is the earliest time of the next call of onBeacon.
+	nextBeaconAt time.Duration
 }
 
 func newReceiver(t *Transport) *receiver {

@@ -35,7 +35,7 @@ type Config struct {
 	ListenAddress string
 	// MemoryLimit is that of the whole process, and sizes the queues. Zero selects defaultMemoryLimit.
 	MemoryLimit int64
-	// OnBeacon, unless nil, receives the sender of each beacon that BeaconKey authenticates, while the roster has no peer.
+	// OnBeacon, unless nil, receives the sender of a beacon that BeaconKey authenticates, if the roster is small and lacks it.
 	OnBeacon  func(sender wire.NodeID)
 	BeaconKey []byte
 	// Logger may be nil.
