@@ -25,7 +25,10 @@ If a running node has an old or empty disk, this loses the acknowledged writes t
 have. Start them instead if you can. A group still needs a majority of its members running, and every
 member that you do not name. The command refuses a running node that may have newer writes. It ends
 only the present waits, and does not need the system shard. If no shard can confirm your token,
-it names a file that you must first create on one node.`,
+it names a file that you must first create on one node.
+
+Each shard that recovers continues in a new generation: its feed cursors and write IDs expire, and its
+open imports end. Shard 0 can lose recent revocations, freezes and node changes, so repeat those.`,
 		Example: "  shiftkv node recover-without 2 --accept-data-loss",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -115,9 +118,9 @@ func newAcknowledgeDivergenceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "acknowledge-divergence SHARD...",
 		Short: "Open these shards again after their replicas have differed",
-		Long: `Accept that these shards may have lost acknowledged writes. They serve clients again, and the nodes
-delete the logs that differ. It restores no write: have the publishers verify their recent writes, and
-for shard 0 verify the tokens and nodes.`,
+		Long: `Accept that these shards may have lost acknowledged writes. They serve clients again in a new generation:
+their feed cursors and write IDs expire, and their open imports end. The nodes delete the logs that differ.
+It restores no write: have the publishers verify their recent writes, and for shard 0 verify the tokens and nodes.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	return setRunner(command, func(ctx context.Context, s *session, arguments []string) error {

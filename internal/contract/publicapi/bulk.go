@@ -135,9 +135,7 @@ const (
 )
 
 // GetClockGeneration returns the number of minutes from 2025-01-01 UTC to now.
-func GetClockGeneration(now time.Time) uint64 {
-	return uint64(max(0, now.Sub(time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC))/time.Minute))
-}
+func GetClockGeneration(now time.Time) uint64 { return wire.GetClockGeneration(now) }
 
 // ValidateGeneration checks that a restore may start generation at the time now. A cluster that a fast clock has created,
 // and its backups, need a lead. The limit grows every 2 minutes, so that no request can use up all generations.

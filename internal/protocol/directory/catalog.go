@@ -57,6 +57,8 @@ type Catalog struct {
 	OnRosterChange func()
 	// OnSuccessionChange, unless nil, runs after a merge that has changed Succession.
 	OnSuccessionChange func()
+	// OnDivergence, unless nil, receives the revocations of a copy that a merge has replaced after a divergence.
+	OnDivergence func(Revocations)
 
 	endpoint *rpc.Endpoint
 	records  btree.Map[string, wire.Record]

@@ -27,6 +27,9 @@ func (c *Catalog) Merge(view *wire.View) {
 	if view.Version <= c.Version {
 		return
 	}
+	if view.Version.ReplacesCatalog(c.Version) && c.OnDivergence != nil {
+		defer c.OnDivergence(c.listRevocations())
+	}
 	compaction := findTombstoneCompaction(view)
 	mutations := c.dropTombstones(compaction)
 	delta := catalogDelta{needsRebuild: c.Version < c.laterVersion}

@@ -17,6 +17,8 @@ const (
 	// pendingReportDiskPrefix starts the disk keys of the divergences that their shards have not committed yet.
 	pendingReportDiskPrefix = "pending-divergence/"
 	divergenceCommitTimeout = 5 * time.Second
+	// acknowledgementTimeout covers a generation switch.
+	acknowledgementTimeout = 15 * time.Second
 	// divergenceReportInterval separates one node's attempts to record a divergence.
 	divergenceReportInterval    = time.Second
 	acknowledgementPollInterval = 2 * time.Second
@@ -74,7 +76,7 @@ func (r *divergenceReporter) resumePendingReports() error {
 
 func (r *divergenceReporter) proposeDivergence(shard wire.ShardID) {
 	epoch := r.pendingEpochs[shard]
-	r.commitUpdate(shard, &wire.DivergenceReport{Epoch: epoch}, func(err error) {
+	r.commitUpdate(shard, &wire.DivergenceReport{Epoch: epoch}, divergenceCommitTimeout, func(err error) {
 		r.endpoint.Clock.RunAfter(divergenceReportInterval, func() {
 			if err == nil && r.pendingEpochs[shard] == epoch {
 				delete(r.pendingEpochs, shard)
@@ -86,8 +88,8 @@ func (r *divergenceReporter) proposeDivergence(shard wire.ShardID) {
 	})
 }
 
-func (r *divergenceReporter) commitUpdate(shard wire.ShardID, update wire.MetadataUpdate, done func(error)) {
-	deadline := r.endpoint.Clock.Now() + divergenceCommitTimeout
+func (r *divergenceReporter) commitUpdate(shard wire.ShardID, update wire.MetadataUpdate, timeout time.Duration, done func(error)) {
+	deadline := r.endpoint.Clock.Now() + timeout
 	r.client.Propose(shard, wire.ClassMaintenance, wire.Command{Body: update}, deadline, func(_ wire.Result, err error) { done(err) })
 }
 
@@ -116,9 +118,9 @@ func (r *divergenceReporter) runAfterAcknowledgement(shard wire.ShardID, callbac
 	})
 }
 
-// AcknowledgeDivergence stops shard from reporting the divergences up to epoch.
+// AcknowledgeDivergence stops shard from reporting the divergences up to epoch, and continues it in a new generation.
 func (s *Store) AcknowledgeDivergence(shard wire.ShardID, epoch wire.Epoch, done func(error)) {
-	s.divergences.commitUpdate(shard, &wire.DivergenceAcknowledgement{Epoch: epoch}, done)
+	s.divergences.commitUpdate(shard, &wire.DivergenceAcknowledgement{Epoch: epoch}, acknowledgementTimeout, done)
 }
 
 // IsClosedByDivergence reports that state may lack acknowledged writes, so it must answer no client. The system shard

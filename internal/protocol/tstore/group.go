@@ -41,6 +41,7 @@ type group struct {
 	proposals    proposalQueue
 	forwarder    proposalForwarder
 	writeIDFloor writeIDFloor
+	generations  generationSwitch
 
 	// These serve reads.
 	reads     readQueue
@@ -79,10 +80,11 @@ func newGroup(s *Store, log *raftLog) *group {
 	}
 	g.proposals = proposalQueue{membership: m, log: log, raft: &g.raft, leader: &g.leader, proposers: &g.proposers, confirmer: &g.confirmer}
 	g.forwarder = proposalForwarder{membership: m, raft: &g.raft, election: &g.election}
-	g.writeIDFloor = writeIDFloor{membership: m, machine: &g.machine, leader: &g.leader, proposals: &g.proposals, createdAt: s.createdAt, changedAt: m.openedAt}
+	g.writeIDFloor = writeIDFloor{membership: m, machine: &g.machine, leader: &g.leader, proposals: &g.proposals, createdAt: s.genesis.CreatedAt, changedAt: m.openedAt}
+	g.generations = generationSwitch{membership: m, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, leader: &g.leader, proposals: &g.proposals, genesis: s.genesis}
 	g.reads = readQueue{
 		membership: m, log: log, raft: &g.raft, machine: &g.machine, divergence: &g.divergence, recovery: &g.recovery,
-		election: &g.election, leader: &g.leader, prober: &g.prober, requestRate: &s.requestRate, wakeGroup: g.wakeGroup,
+		election: &g.election, leader: &g.leader, prober: &g.prober, generations: &g.generations, requestRate: &s.requestRate, wakeGroup: g.wakeGroup,
 	}
 	g.followers = followServer{membership: m, machine: &g.machine, divergence: &g.divergence, fetchLimiters: make([]repeatLimiter, len(m.nodes))}
 	g.schedule = rotationSchedule{
@@ -91,7 +93,7 @@ func newGroup(s *Store, log *raftLog) *group {
 	}
 	g.rotation = rotation{
 		membership: m, log: log, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, leader: &g.leader, zones: &g.zones,
-		proposals: &g.proposals, writeIDFloor: &g.writeIDFloor, schedule: &g.schedule, isFrozen: &s.IsLayoutFrozen,
+		proposals: &g.proposals, writeIDFloor: &g.writeIDFloor, generations: &g.generations, schedule: &g.schedule, isFrozen: &s.IsLayoutFrozen,
 	}
 	g.handover = handover{membership: m, log: log, raft: &g.raft, machine: &g.machine, divergence: &g.divergence, reporter: &s.divergences, zones: &g.zones}
 	return g
@@ -157,6 +159,7 @@ func (g *group) runLeaderTick() {
 	}
 	g.writeIDFloor.advanceIfDue()
 	g.writeIDFloor.correctGenesisFloor(g.endpoint.GetLocalTimestamp())
+	g.generations.proposeIfDue()
 	g.zoneProber.probeOtherZones()
 	g.rotation.startIfDue()
 	g.hooks.OnLeaderProgress(g.machine.state)
@@ -244,6 +247,10 @@ func (g *group) handleLeaderChange(wasLeader, isNewTerm bool) {
 		g.writeIDFloor.startTerm()
 		g.rotation.startTerm()
 		g.recovery.postponeRounds()
+		// The member may have queued proposals before its election told it of a waiver.
+		if g.generations.isClosed() {
+			g.proposals.refuseAll(&wire.Refusal{Reason: wire.RefusalUnavailable})
+		}
 	}
 	if wasLeader || g.election.hasNewLeader() {
 		g.election.recordNewLeader(g.rotation.isOverdue())
@@ -413,6 +420,7 @@ func (g *group) finishApplying() {
 	g.confirmer.confirmResults()
 	g.reads.releaseReaders()
 	if g.raft.isLeader() {
+		g.generations.proposeIfDue()
 		g.hooks.OnLeaderProgress(g.machine.state)
 	} else if g.hooks.OnFollowerProgress != nil {
 		g.hooks.OnFollowerProgress(g.machine.state)

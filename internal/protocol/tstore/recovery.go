@@ -27,8 +27,13 @@ const (
 	awaitedRoundCount = 4
 )
 
-// unverifiedMarker is in the fence set of a group that has recovered from disks alone. No process has this incarnation.
-const unverifiedMarker wire.Incarnation = 0
+// These markers spread with the fence set. No process has an even incarnation.
+const (
+	// unverifiedMarker means that the group has recovered from disks alone.
+	unverifiedMarker wire.Incarnation = 0
+	// waiverMarker means that a member has recovered without a reply that it needed.
+	waiverMarker wire.Incarnation = 2
+)
 
 // recoveryListener is what a recovery needs of its group.
 type recoveryListener interface {
@@ -194,7 +199,14 @@ func (r *recovery) startRaise(query *recoveryTally) {
 		} else if tally.hasUnverifiedRecovery || !tally.isVerified() {
 			r.mergeFenceSet(unverifiedMarker)
 		}
-		r.finishRounds(tally.highestTerm, tally.newest)
+		if !query.usesWaiver && !tally.usesWaiver {
+			r.finishRounds(tally.highestTerm, tally.newest)
+			return
+		}
+		// A waiver needs the replies of all running members, so this Raise gives waiverMarker to every later leader.
+		marked := *raise
+		marked.Term, marked.Incarnation = tally.highestTerm+1, waiverMarker
+		r.runRound(&marked, func(last *recoveryTally) { r.finishRounds(last.highestTerm, last.newest) })
 	})
 }
 
@@ -222,6 +234,7 @@ func (r *recovery) runRound(request *wire.RecoveryRequest, done func(*recoveryTa
 	finishIfQuorum := func(waivedNodes []wire.NodeID) {
 		if tally.hasQuorum(waivedNodes) && (len(tally.missingNodes) == 0 || r.endpoint.Clock.Now() >= stragglerDeadline) {
 			race.Finish()
+			tally.usesWaiver = !tally.hasQuorum(nil)
 			done(tally)
 		}
 	}
@@ -310,6 +323,9 @@ func (r *recovery) answerRequest(request *wire.RecoveryRequest, done func(*wire.
 
 // isUnverified reports that some member of this group has recovered from disks alone.
 func (r *recovery) isUnverified() bool { return slices.Contains(r.fenceSet, unverifiedMarker) }
+
+// hasWaiver reports that the group may lack acknowledged writes, because an administrator has ended a wait.
+func (r *recovery) hasWaiver() bool { return slices.Contains(r.fenceSet, waiverMarker) }
 
 // mergeFenceSet adds incarnations to the fence set. A candidate whose set grows ends its candidacy,
 // because it may hold a vote that the voter has forgotten.

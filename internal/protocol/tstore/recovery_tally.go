@@ -25,6 +25,8 @@ type recoveryTally struct {
 	logEnds               []wire.Position
 	currentCount          int
 	hasUnverifiedRecovery bool
+	// usesWaiver is set at the end of a round that has a quorum only by a waiver.
+	usesWaiver bool
 }
 
 // newRecoveryTally expects replies from the members, and from the witnesses of a growth.

@@ -35,6 +35,7 @@ type rotation struct {
 	zones        *zoneLayout
 	proposals    *proposalQueue
 	writeIDFloor *writeIDFloor
+	generations  *generationSwitch
 	schedule     *rotationSchedule
 	// isFrozen points to Store.IsLayoutFrozen.
 	isFrozen *bool
@@ -69,13 +70,16 @@ func (r *rotation) hasCommittedInTerm() bool { return r.machine.getApplied().Ter
 func (r *rotation) startIfDue() {
 	now := r.endpoint.Clock.Now()
 	isBusy := r.isSealing || r.race.IsRunning() || now < r.nextAttemptAt
+	needsSwitch := r.generations.needsSeal()
 	switch hasPlan := now < r.planDeadline; {
-	case isBusy || *r.isFrozen || !r.hasCommittedInTerm():
+	case isBusy || !r.hasCommittedInTerm():
+	// An ordinary successor would not know that the switch is incomplete.
+	case !needsSwitch && (*r.isFrozen || r.generations.isPending()):
 	case hasPlan && r.plan.IsComplete:
 		r.proposeSeal()
 	case hasPlan:
 		r.precopyState(r.plan, true)
-	case r.schedule.isDue():
+	case needsSwitch || r.schedule.isDue():
 		r.nextAttemptAt = now + rotationRetryDelay
 		r.drawSuccessor(func([]wire.Member) bool { return true })
 	case now >= r.nextRebalanceAt && r.schedule.canRebalance():
@@ -93,7 +97,11 @@ func (r *rotation) drawSuccessor(isAcceptable func([]wire.Member) bool) {
 	plan := wire.PrecopyNotice{DrawnAt: r.endpoint.GetPlacementTime(r.descriptor.DrawnAt), Order: r.schedule.getSuccessorOrder()}
 	minSize := r.getMinSuccessorSize()
 	minReplyCount := minSize
-	if r.canRetainMember() {
+	needsSwitch := r.generations.needsSeal()
+	if needsSwitch {
+		minSize = min(minSize, len(r.nodes))
+		minReplyCount = placement.GetMajority(minSize)
+	} else if r.canRetainMember() {
 		minReplyCount--
 	}
 	var probe wire.ProbeRequest
@@ -101,7 +109,9 @@ func (r *rotation) drawSuccessor(isAcceptable func([]wire.Member) bool) {
 		probe = wire.ProbeRequest{IsRequiredMember: true, Shard: r.address.Shard, StateSize: r.machine.estimateStateSize()}
 	}
 	r.race = newMemberDraw(r.endpoint, r.directory, minReplyCount, probe, func(members []wire.Member) {
-		if plan.Members = members; len(members) < minSize {
+		if plan.Members = members; needsSwitch && members != nil {
+			plan.Members, plan.RetainedCount = r.retainMembers(members, minSize)
+		} else if len(members) < minSize {
 			plan.Members, plan.RetainedCount = r.completeSuccessor(members)
 		}
 		if plan.Members != nil && isAcceptable(plan.Members) {
@@ -109,6 +119,18 @@ func (r *rotation) drawSuccessor(isAcceptable func([]wire.Member) bool) {
 		}
 	})
 	r.endpoint.StartRace(r.race)
+}
+
+// retainMembers fills a successor up to size with members that have not answered. A generation switch must be
+// possible with the bare majority that a waiver needs.
+func (r *rotation) retainMembers(probed []wire.Member, size int) (members []wire.Member, retainedCount uint8) {
+	members = probed
+	for _, member := range r.descriptor.Members {
+		if len(members) < size && !slices.ContainsFunc(probed, func(other wire.Member) bool { return other.Node == member.Node }) {
+			members = append(members, member)
+		}
+	}
+	return members, uint8(len(members) - len(probed))
 }
 
 // getMinSuccessorSize lets a group that refuses writes rotate at its current size, although a grown roster calls for more members.
@@ -160,7 +182,8 @@ func (r *rotation) precopyState(plan wire.PrecopyNotice, isResumed bool) {
 	precopy := &statetransfer.Precopy{
 		Group: r.address, Members: plan.Members, IsResumed: isResumed, DrawSources: r.drawPrecopySources, OnRepeat: r.announcePrecopy,
 		GetQuorum: func() int {
-			return placement.GetQuorums(len(plan.Members), getRollbackLimit(r.directory.Catalog.Roster)).Handover - int(plan.RetainedCount)
+			quorum := placement.GetQuorums(len(plan.Members), getRollbackLimit(r.directory.Catalog.Roster)).Handover
+			return max(quorum-int(plan.RetainedCount), placement.GetMajority(len(plan.Members)))
 		},
 		GetAppliedIndex: func() uint64 { return r.machine.getApplied().Index },
 		OnProgress:      func(deadline time.Duration) { r.planDeadline = deadline },
@@ -216,7 +239,7 @@ func (r *rotation) handlePrecopyNotice(notice *wire.PrecopyNotice) {
 // proposeSeal proposes the successor of plan. If an election loses that entry, the next leader proposes it again. If two
 // seals commit, only the first has an effect.
 func (r *rotation) proposeSeal() {
-	epoch, window := r.address.Epoch+1, wire.Epoch(r.config.WatermarkWindow)
+	epoch, window := r.generations.getSuccessorEpoch(), wire.Epoch(r.config.WatermarkWindow)
 	r.isSealing = true
 	r.writeIDFloor.advanceFloor()
 	successor := &wire.Descriptor{

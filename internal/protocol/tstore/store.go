@@ -76,7 +76,7 @@ type Store struct {
 	endpoint  *rpc.Endpoint
 	directory *directory.Directory
 	config    Config
-	createdAt wire.Timestamp
+	genesis   *wire.Genesis
 	// groups holds few groups: about two, and the predecessors of those that are not established.
 	groups      []*group
 	transfers   *statetransfer.Server
@@ -112,7 +112,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 
 // Start opens the groups on the disk and in the directory, and registers the handlers.
 func (s *Store) Start(genesis *wire.Genesis) error {
-	s.createdAt = genesis.CreatedAt
+	s.genesis = genesis
 	logs, err := loadLogs(s.endpoint, &s.syncLatency)
 	if err != nil {
 		return err
