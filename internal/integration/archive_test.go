@@ -115,15 +115,16 @@ func TestUndoKeepsEveryLaterWriteOfOthers(t *testing.T) {
 	undo := []string{"backup", "undo", directory, "--token-id", thief.id, "--since", since}
 	cluster.requireRun(1, "is ambiguous", append(undo, "--since", strings.TrimSuffix(since, "Z"))...)
 	cluster.requireRun(1, "HTTP 403", append(undo, archivist.fileFlag)...)
-	cluster.requireRun(0, `"key_counts":{"recreated":1,"restored":1}`, append(undo, "--dry-run", "--json", "--prefix", "racing", archivist.fileFlag)...)
+	cluster.requireRun(0, `"key_counts":{"recreated":1,"restored":1}`, append(undo, "--dry-run", "--json", "--prefix", "racing ", archivist.fileFlag)...)
 	requireValue(t, cluster.Nodes[0].URL, "racing put", "forged")
 	proxy := cluster.startInterceptingProxy(isImportRequest, func() { cluster.applyWrites(cluster.client, "racing put=correction", "racing delete") })
-	cluster.requireRun(0, `"key_counts":{"conflict":2,"deleted":1,"later_write":1,"recreated":1,"restored":4,"unchanged":49}`, append(undo, "--json", proxy)...)
+	requireContains(t, cluster.requireRun(2, "may remain", append(undo, "--json", proxy)...),
+		`"key_counts":{"conflict":2,"deleted":1,"later_write":1,"recreated":1,"restored":3,"superseded":1,"unchanged":49}`)
 	values["between"], values["racing put"] = "correction", "correction"
 	delete(values, "unseen")
 	delete(values, "racing delete")
 	cluster.requireContent(values)
-	cluster.requireRun(0, `"key_counts":{"later_write":3,"unchanged":55}`, append(undo, "--json")...)
+	requireContains(t, cluster.requireRun(2, "may remain", append(undo, "--json")...), `"key_counts":{"later_write":2,"superseded":2,"unchanged":54}`)
 	cluster.requireContent(values)
 
 	cluster.startCommand("backup", "follow", directory)
@@ -213,7 +214,7 @@ func TestRestoreOfPrefixLeavesClusterServing(t *testing.T) {
 		restore := append([]string{"backup", "restore", newsroom.fileFlag}, input...)
 		cluster.requireRun(1, "--prefix is empty", append(restore, "--overwrite", "--prefix", "")...)
 		cluster.requireRun(1, "outside the token's prefixes", append(restore, "--overwrite", "--prefix", "b/")...)
-		cluster.requireRun(1, "has no key that starts with", append(restore, "--overwrite", "--prefix", "a/typo")...)
+		cluster.requireRun(1, "has no key that starts with", append(restore, "--overwrite", "--prefix", "a/typo/")...)
 		cluster.requireRun(1, "other data than the backup", append(restore, "--prefix", "a/")...)
 		racing := map[string]string{"a/racing put": "during", "a/racing extra": "during", "b/racing": "during"}
 		proxy := cluster.startInterceptingProxy(isImportRequest, func() {
@@ -277,7 +278,7 @@ func TestUndoKeepsAWriteWithoutAnIDThatIsIdenticalToTheThiefs(t *testing.T) {
 			t.Errorf("%s %s returned %d and %q, expected %d", request.method, request.key, status, body, request.expectedStatus)
 		}
 	}
-	cluster.requireRun(0, `"key_counts":{"later_write":1,"restored":1}`, "backup", "undo", cluster.getPath("archive"), "--token-id", thief.id, "--since", since, "--json")
+	cluster.requireRun(0, `"key_counts":{"restored":1,"superseded":1}`, "backup", "undo", cluster.getPath("archive"), "--token-id", thief.id, "--since", since, "--json")
 	cluster.requireContent(map[string]string{"overwritten": "original"})
 }
 

@@ -287,15 +287,15 @@ func TestLibraryImportFailsIfAShardHasLostItsRun(t *testing.T) {
 	}
 }
 
-func TestImportKeepsItsStartAfterAFailureToRead(t *testing.T) {
+func TestCheckpointOfAMissingFileIsRefusedOnceItExists(t *testing.T) {
 	t.Parallel()
 	cluster := startBulkCluster(t, 1)
 	arguments := []string{"import", cluster.getPath("input"), "--checkpoint", cluster.getPath("checkpoint")}
 	cluster.requireRun(1, "nothing was imported", arguments...)
 	cluster.changeKeys()
 	cluster.writeFile("input", formatLines(t, racedValues))
-	cluster.requireRun(0, "Skipped 2 keys", arguments...)
-	cluster.requireContent(changedValues)
+	cluster.requireRun(1, "created or changed since", arguments...)
+	cluster.requireContent(map[string]string{"put": changedValues["put"]})
 }
 
 func TestFailedImportThatCannotBeResumedLeavesNoRun(t *testing.T) {
@@ -305,12 +305,9 @@ func TestFailedImportThatCannotBeResumedLeavesNoRun(t *testing.T) {
 	cluster.requireRun(1, "is a directory", "import", cluster.directory)
 	cluster.requireRun(1, "gzip", "import", cluster.writeFile("compressed", "\x1f\x8b\x08\x00"))
 	cluster.requireRun(1, "line 1", "import", cluster.writeFile("malformed", "{oops\n"), "--checkpoint", cluster.getPath("checkpoint"))
-	input := cluster.writeFile("input", formatLines(t, racedValues))
-	proxyURL := cluster.interceptFirstImport(func(writer http.ResponseWriter, _ func() int) { writer.WriteHeader(http.StatusRequestEntityTooLarge) })
-	cluster.requireRun(1, "413", "import", input, "--endpoints", proxyURL)
 	cluster.requireNoOpenImport()
 	cluster.changeKeys()
-	cluster.requireRun(0, "", "import", input, "--checkpoint", cluster.getPath("checkpoint"))
+	cluster.requireRun(0, "", "import", cluster.writeFile("input", formatLines(t, racedValues)), "--checkpoint", cluster.getPath("checkpoint"))
 	cluster.requireContent(racedValues)
 }
 

@@ -253,7 +253,10 @@ func TestInterruptedEndOfAnImportCanBeRepeated(t *testing.T) {
 			job := startDividedImport(t, "")
 			for command, action := range map[string]string{"finish": publicapi.RunComplete, "abort": publicapi.RunAbort} {
 				job.id = job.startImport()
-				job.requirePart(0, "", "2/2")
+				if job.requirePart(0, "", "2/2"); command == "finish" {
+					job.requireRun(1, "cover only 1 of 2 shards", "import", command, job.id)
+					job.requirePart(0, "", "1/2")
+				}
 				job.requireRun(1, "HTTP 400", "import", command, job.id, "--endpoints", job.interceptRunAction(action, intercept))
 				for range 2 {
 					job.requireRun(0, "", "import", command, job.id)
@@ -280,7 +283,12 @@ func TestLatePartStoresNothingAfterTheEnd(t *testing.T) {
 			})
 			job.requirePart(1, "shiftkv import abort "+job.id, "2/2", "--checkpoint", job.getPath("checkpoint"), "--endpoints", proxyURL)
 			slow, pipe := job.startReadingPart()
-			job.requireRun(0, "", "import", command, job.id)
+			job.requireRun(1, "no part has succeeded", "import", "finish", job.id)
+			if command == "abort" {
+				job.requireRun(0, "", "import", command, job.id)
+			} else {
+				requireNoError(t, job.client.CloseImportRun(t.Context(), &client.ImportRun{ID: job.id, Shards: []int{1, 2}}, true))
+			}
 			job.endInput(pipe)
 			slow.requireExit(t, 1, "could undo a later write")
 			job.requirePart(1, "could undo a later write", "2/2", "--checkpoint", job.getPath("checkpoint"))

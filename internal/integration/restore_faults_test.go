@@ -77,7 +77,8 @@ func TestRepeatedRestoreKeepsWritesAfterTheFailure(t *testing.T) {
 			}
 			cluster.requireRun(0, "in generation", "backup", "restore", path, "--overwrite")
 			cluster.requireContent(values)
-			cluster.requireRun(0, "Restored 200 keys", "backup", "restore", path, "--overwrite")
+			cluster.requireRun(0, "already complete", "backup", "restore", path, "--overwrite")
+			cluster.requireRun(0, "Restored 200 keys", "backup", "restore", path, "--overwrite", "--job", "second")
 		})
 	}
 }

@@ -61,10 +61,10 @@ func TestRestoreOverOtherDataNeedsFlagAndCountsChanges(t *testing.T) {
 		`"created_count":0,"overwritten_count":1`: {"put", "k199", "revoked"}, `"created_count":1,"overwritten_count":0`: {"delete", "k99"},
 	} {
 		cluster.requireRun(0, "", change...)
-		cluster.requireRun(1, fmt.Sprintf("the key %q", change[1]), "backup", "restore", path)
-		cluster.requireRun(0, counts, "backup", "restore", path, "--overwrite", "--json")
+		cluster.requireRun(1, fmt.Sprintf("the key %q", change[1]), "backup", "restore", path, "--job", change[0])
+		cluster.requireRun(0, counts, "backup", "restore", path, "--overwrite", "--json", "--job", change[0])
 		cluster.requireRun(0, "", change...)
-		cluster.requireRun(0, counts, "import", cluster.getPath("input"), "--json")
+		cluster.requireRun(0, counts, "import", cluster.getPath("input"), "--json", "--job", change[0])
 	}
 	cluster.requireContent(values)
 	cluster.requireRun(0, "", "put", "extra", "v")
@@ -94,7 +94,7 @@ func TestInterruptedRestoreLeavesClusterUnavailable(t *testing.T) {
 	target.interruptCommand("backup", "restore", target.getPath("changed"))
 	target.requireRun(0, "overwrote 4", "backup", "restore", path, "--overwrite", "--checkpoint", target.writeFile("checkpoint", checkpoint))
 
-	target.interruptCommand("backup", "restore", path)
+	target.interruptCommand("backup", "restore", path, "--job", "second")
 	target.requireRun(1, "--accept-data-loss", "backup", "abort-restore")
 	target.requireRun(0, "Opened 2 shards", "backup", "abort-restore", "--accept-data-loss")
 	target.requireContent(values)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,9 +23,10 @@ import (
 // feed, and recreates the deleted keys. The other keys get conditional writes.
 type ClusterWriter struct {
 	cluster bulk.Cluster
-	// run is nil once it has ended.
-	run *bulk.Run
-	// recreated has the entries to import. conditions has a version and an outcome for each key in values.
+	run     *bulk.Run
+	// hasRunEnded leaves only the start versions of run valid.
+	hasRunEnded bool
+	// recreated has the entries to import. conditions has a byte that marks a deletion, and a WriteCondition, for each key in values.
 	recreated, conditions, values *shardsort.Sorter
 }
 
@@ -49,7 +51,7 @@ func NewClusterWriter(ctx context.Context, cluster bulk.Cluster, temporaryDirect
 
 // Close ends the run, unless Finish has.
 func (w *ClusterWriter) Close(ctx context.Context) {
-	if w.run != nil {
+	if w.run != nil && !w.hasRunEnded {
 		_ = w.run.Discard(ctx) // A run without keys is harmless, and expires.
 	}
 	for _, sorter := range []*shardsort.Sorter{w.recreated, w.conditions, w.values} {
@@ -60,12 +62,15 @@ func (w *ClusterWriter) Close(ctx context.Context) {
 }
 
 // AddWrite implements UndoWriter.
-func (w *ClusterWriter) AddWrite(entry client.Entry, outcome UndoOutcome, version uint64) error {
+func (w *ClusterWriter) AddWrite(entry client.Entry, outcome UndoOutcome, condition WriteCondition) error {
 	if outcome == OutcomeRecreated {
 		return w.recreated.Add(w.cluster.Sharding.GetShard(entry.Key), entry)
 	}
-	condition := append(binary.BigEndian.AppendUint64(nil, version), outcome...)
-	return cmp.Or(w.conditions.Add(1, client.Entry{Key: entry.Key, Value: condition}), w.values.Add(1, entry))
+	encoded := append(binary.BigEndian.AppendUint64([]byte{0}, condition.Version), condition.ValueHash...)
+	if outcome == OutcomeDeleted {
+		encoded[0] = 1
+	}
+	return cmp.Or(w.conditions.Add(1, client.Entry{Key: entry.Key, Value: encoded}), w.values.Add(1, entry))
 }
 
 // Finish implements UndoWriter. It imports first, because many deletions would end the run.
@@ -86,7 +91,7 @@ func (w *ClusterWriter) Finish(ctx context.Context, report ReportFunc) error {
 		entry, _, err := values.ReadEntry()
 		if err == nil {
 			group.Go(func() error {
-				return w.writeKey(ctx, entry, UndoOutcome(condition.Value[8:]), binary.BigEndian.Uint64(condition.Value), report)
+				return w.undoKey(ctx, entry, condition.Value[0] == 1, WriteCondition{binary.BigEndian.Uint64(condition.Value[1:]), condition.Value[9:]}, report)
 			})
 		}
 		return cmp.Or(err, ctx.Err())
@@ -96,7 +101,7 @@ func (w *ClusterWriter) Finish(ctx context.Context, report ReportFunc) error {
 
 func (w *ClusterWriter) recreateKeys(ctx context.Context, report ReportFunc) error {
 	run := w.run
-	w.run = nil
+	w.hasRunEnded = true
 	if w.recreated.GetEntryCount() == 0 {
 		return run.Discard(ctx)
 	}
@@ -130,15 +135,30 @@ func (w *ClusterWriter) checkRecreatedKey(ctx context.Context, entry client.Entr
 	})
 }
 
-func (w *ClusterWriter) writeKey(ctx context.Context, entry client.Entry, outcome UndoOutcome, version uint64, report ReportFunc) error {
-	err := w.cluster.RunRequest(ctx, func(ctx context.Context) (err error) {
-		if outcome == OutcomeDeleted {
-			// The key was absent before the undone writes, so a create-only token gains no right that it lacked then.
-			_, err = w.cluster.Client.Delete(ctx, entry.Key, client.IfVersion(version), client.AllowRecreation())
-		} else {
-			_, err = w.cluster.Client.Put(ctx, entry.Key, entry.Value, client.IfVersion(version))
+func (w *ClusterWriter) undoKey(ctx context.Context, entry client.Entry, isDeletion bool, condition WriteCondition, report ReportFunc) error {
+	outcome := OutcomeRestored
+	if isDeletion {
+		outcome = OutcomeDeleted
+	}
+	err := w.cluster.RunRequest(ctx, func(ctx context.Context) error {
+		conflict := w.writeKey(ctx, entry, isDeletion, condition.Version)
+		if !errors.Is(conflict, client.ErrConflict) {
+			return conflict
 		}
-		return err
+		current, err := w.cluster.Client.Get(ctx, entry.Key)
+		isAbsent, hash := errors.Is(err, client.ErrNotFound), sha256.Sum256(current.Value)
+		startVersion, startError := w.run.GetStartVersion(w.cluster.Sharding.GetShard(entry.Key))
+		switch {
+		case err != nil && !isAbsent || startError != nil:
+			return cmp.Or(startError, err)
+		case isAbsent == isDeletion && bytes.Equal(current.Value, entry.Value):
+			// A delayed request of an interrupted undo has this effect.
+			outcome = OutcomeUnchanged
+			return nil
+		case !isAbsent && current.Version <= startVersion && bytes.Equal(hash[:], condition.ValueHash):
+			return w.writeKey(ctx, entry, isDeletion, current.Version)
+		}
+		return conflict
 	})
 	if errors.Is(err, client.ErrConflict) {
 		outcome = OutcomeConflict
@@ -146,4 +166,14 @@ func (w *ClusterWriter) writeKey(ctx context.Context, entry client.Entry, outcom
 		return fmt.Errorf("write the key %q: %w", entry.Key, err)
 	}
 	return report(entry.Key, outcome)
+}
+
+func (w *ClusterWriter) writeKey(ctx context.Context, entry client.Entry, isDeletion bool, version uint64) (err error) {
+	if isDeletion {
+		// The key was absent before the undone writes, so a create-only token gains no right that it lacked then.
+		_, err = w.cluster.Client.Delete(ctx, entry.Key, client.IfVersion(version), client.AllowRecreation())
+	} else {
+		_, err = w.cluster.Client.Put(ctx, entry.Key, entry.Value, client.IfVersion(version))
+	}
+	return err
 }

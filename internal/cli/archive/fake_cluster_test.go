@@ -204,11 +204,11 @@ type fakeWriter struct {
 	writes       []func(ReportFunc) error
 }
 
-func (w *fakeWriter) AddWrite(entry client.Entry, outcome UndoOutcome, version uint64) error {
+func (w *fakeWriter) AddWrite(entry client.Entry, outcome UndoOutcome, condition WriteCondition) error {
 	w.writes = append(w.writes, func(report ReportFunc) error {
 		var current Change
 		w.cluster.applyLocked(func() { current = w.cluster.current[entry.Key] })
-		if outcome == OutcomeRecreated && (!current.IsDeleted || current.Version > w.startVersion) || outcome != OutcomeRecreated && current.Version != version {
+		if outcome == OutcomeRecreated && (!current.IsDeleted || current.Version > w.startVersion) || outcome != OutcomeRecreated && current.Version != condition.Version {
 			return report(entry.Key, OutcomeConflict)
 		}
 		w.cluster.addChange(Change{Key: entry.Key, Value: entry.Value, IsDeleted: outcome == OutcomeDeleted, TokenID: operator})

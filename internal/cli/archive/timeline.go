@@ -19,23 +19,20 @@ const (
 	OutcomeDeleted   UndoOutcome = "deleted"
 	// OutcomeUnchanged means that the key already has its earlier state.
 	OutcomeUnchanged UndoOutcome = "unchanged"
-	// OutcomeLaterWrite keeps the write or deletion of another token.
-	OutcomeLaterWrite UndoOutcome = "later_write"
-	// OutcomeConflict keeps a change that was made during the undo, or during a gap.
-	OutcomeConflict UndoOutcome = "conflict"
+	// OutcomeSuperseded keeps another token's deletion, or its write after the key had its earlier state again.
+	OutcomeSuperseded UndoOutcome = "superseded"
 
 	// The remaining outcomes leave a key for the operator to check.
 
-	// OutcomeSameValue keeps another token's write, although it repeats a value of the undone tokens.
-	OutcomeSameValue UndoOutcome = "same_value"
+	// OutcomeLaterWrite keeps or restores another token's change, which may copy or extend an undone one.
+	OutcomeLaterWrite UndoOutcome = "later_write"
+	// OutcomeConflict keeps a change of any token that was made during the undo, or during a gap.
+	OutcomeConflict UndoOutcome = "conflict"
 	// OutcomeUnknownValue means that the archive lacks the earlier state.
 	OutcomeUnknownValue UndoOutcome = "unknown_value"
 	// OutcomeGap means that another token may have deleted the key again during a gap.
 	OutcomeGap UndoOutcome = "gap"
 )
-
-// maxRememberedValues bounds the memory that a key with very many writes takes.
-const maxRememberedValues = 8
 
 // keyState is a key's value or absence at some time. The hash is cryptographic, because the thief chooses values.
 type keyState struct {
@@ -93,8 +90,11 @@ type timeline struct {
 	target *keyState
 	// bridges are the bases which show that the key had the same state after a gap within the sequence.
 	bridges []*keyState
-	// undoneHashes has the last values of the undone tokens.
-	undoneHashes [][sha256.Size]byte
+
+	// A state is tainted if it may depend on an undone change, because a writer may have read that. cleanState, unless nil,
+	// is the last state that was not, and means that the last one is. hasUndoneDeletion describes the changes since cleanState.
+	cleanState                         *keyState
+	isTargetTainted, hasUndoneDeletion bool
 }
 
 // startPeriod precedes the changes of each period.
@@ -116,21 +116,35 @@ func (t *timeline) addChange(change Change, state *keyState, isUndone bool) {
 	default:
 		t.target, t.bridges = t.base, nil
 	}
-	if isUndone && !state.isAbsent {
-		t.undoneHashes = append(t.undoneHashes[max(0, len(t.undoneHashes)+1-maxRememberedValues):], state.hash)
-	}
+	t.updateTaint(state, isUndone)
 	t.last, t.lastVersion, t.lastWriter, t.isLastUndone, t.isGapAfterLast = state, change.Version, change.TokenID, isUndone, false
+}
+
+// updateTaint follows the choice of target, and precedes the change of last.
+func (t *timeline) updateTaint(state *keyState, isUndone bool) {
+	if isUndone {
+		if t.cleanState == nil {
+			t.cleanState, t.hasUndoneDeletion = t.target, false
+		}
+		t.isTargetTainted = t.target != t.cleanState && !t.target.isEqual(t.cleanState)
+		t.hasUndoneDeletion = t.hasUndoneDeletion || state.isAbsent
+	}
+	// A deletion copies nothing, unless it brings back an undone one, as an earlier undo with too late a start does.
+	isGenuineDeletion := !isUndone && state.isAbsent && (!t.hasUndoneDeletion || t.last.isAbsent)
+	if t.cleanState != nil && (isGenuineDeletion || state.isEqual(t.cleanState)) {
+		t.cleanState = nil
+	}
 }
 
 // selectOutcome needs at least one undone change. The first three outcomes need a write of target.
 func (t *timeline) selectOutcome() UndoOutcome {
 	isTargetKnown := t.target.isKnown && !slices.ContainsFunc(t.bridges, func(bridge *keyState) bool { return !bridge.isKnown })
 	switch {
-	case isTargetKnown && t.last.isEqual(t.target):
+	case isTargetKnown && t.last.isEqual(t.target) && (!t.isTargetTainted || t.cleanState == nil):
 		return OutcomeUnchanged
-	case !t.isLastUndone && !t.last.isAbsent && slices.Contains(t.undoneHashes, t.last.hash):
-		return OutcomeSameValue
-	case !t.isLastUndone:
+	case !t.isLastUndone && t.cleanState == nil:
+		return OutcomeSuperseded
+	case !t.isLastUndone, isTargetKnown && t.last.isEqual(t.target):
 		return OutcomeLaterWrite
 	case !isTargetKnown:
 		return OutcomeUnknownValue

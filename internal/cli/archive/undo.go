@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -41,25 +43,40 @@ type UndoResult struct {
 	UntracedTokenIDs []string `json:"untraced_token_ids,omitempty"`
 	// Gaps may hide changes.
 	Gaps []Gap `json:"gaps,omitempty"`
+	// PlannedWriteCount is the number of keys that need a write.
+	PlannedWriteCount int64 `json:"-"`
 }
 
 // IsComplete reports that no key may still have a state that the selected tokens caused.
 func (result UndoResult) IsComplete() bool {
 	counts := result.KeyCounts
-	return counts[OutcomeSameValue]+counts[OutcomeUnknownValue]+counts[OutcomeGap]+result.LateChangeCount == 0 && len(result.UntracedTokenIDs)+len(result.Gaps) == 0
+	return counts[OutcomeLaterWrite]+counts[OutcomeUnknownValue]+counts[OutcomeGap] == 0 && !result.NeedsRepetition() && len(result.UntracedTokenIDs)+len(result.Gaps) == 0
+}
+
+// NeedsRepetition reports that keys have changed during the undo.
+func (result UndoResult) NeedsRepetition() bool {
+	return result.KeyCounts[OutcomeConflict]+result.LateChangeCount > 0
+}
+
+// WriteCondition is the state of a key that an undo may replace.
+type WriteCondition struct {
+	Version uint64
+	// ValueHash, unless empty, also accepts another version with a value of this SHA-256 hash, because the reset of a
+	// shard renews the versions, and causes a gap.
+	ValueHash []byte
 }
 
 // UndoWriter changes the keys of a cluster, and never overwrites a change that follows its creation. It passes each key to
 // its ReportFunc, possibly later and concurrently.
 type UndoWriter interface {
-	// AddWrite stores entry, or with OutcomeDeleted deletes its key, if that has version. With OutcomeRecreated the key must be
+	// AddWrite stores entry, or with OutcomeDeleted deletes its key, if that meets condition. With OutcomeRecreated the key must be
 	// absent and unchanged instead.
-	AddWrite(entry client.Entry, outcome UndoOutcome, version uint64) error
+	AddWrite(entry client.Entry, outcome UndoOutcome, condition WriteCondition) error
 	// Finish completes the added writes.
 	Finish(ctx context.Context, report ReportFunc) error
 }
 
-// ReportFunc receives the outcome of a write, which is OutcomeConflict or the one that was added.
+// ReportFunc receives the outcome of a write, which is OutcomeConflict, OutcomeUnchanged or the one that was added.
 type ReportFunc func(key string, outcome UndoOutcome) error
 
 // Undo restores the state that each key had before the selected tokens changed it, unless another token has changed it since.
@@ -67,9 +84,14 @@ type ReportFunc func(key string, outcome UndoOutcome) error
 func (a *Archive) Undo(ctx context.Context, source Source, clusterID string, writer UndoWriter, options UndoOptions) (UndoResult, error) {
 	result := UndoResult{KeyCounts: map[UndoOutcome]int64{}, ChangeCounts: map[string]int64{}}
 	var mutex sync.Mutex
+	// hasTaintedTarget has the keys that need a write, and a check afterwards.
+	hasTaintedTarget := map[string]bool{}
 	report := func(key string, outcome UndoOutcome, lastWriter string) error {
 		mutex.Lock()
 		defer mutex.Unlock()
+		if hasTaintedTarget[key] && outcome != OutcomeConflict {
+			outcome = OutcomeLaterWrite
+		}
 		result.KeyCounts[outcome]++
 		return options.ReportKey(key, outcome, lastWriter)
 	}
@@ -86,13 +108,20 @@ func (a *Archive) Undo(ctx context.Context, source Source, clusterID string, wri
 		default:
 			return report(key, outcome, folded.lastWriter)
 		}
+		if result.PlannedWriteCount++; folded.isTargetTainted {
+			hasTaintedTarget[key] = true
+		}
+		condition := WriteCondition{Version: folded.lastVersion}
+		if folded.isGapAfterLast && folded.last.isKnown {
+			condition.ValueHash = folded.last.hash[:]
+		}
 		switch {
 		case err != nil:
 			return err
 		case writer == nil:
 			return report(key, outcome, "")
 		default:
-			return writer.AddWrite(entry, outcome, folded.lastVersion)
+			return writer.AddWrite(entry, outcome, condition)
 		}
 	})
 	if err != nil {
@@ -121,12 +150,12 @@ func (a *Archive) prepareUndo(ctx context.Context, source Source, clusterID stri
 	if last := a.manifest.getLastPeriod(); last.EndCause == "" && options.Since.After(last.CompleteUntil.Add(wire.MaxClockSkew)) {
 		return nil, fmt.Errorf("the time %s is in the future: the cluster's time is %s", FormatTime(options.Since), FormatTime(last.CompleteUntil))
 	}
-	snapshot, err := source.ListTokens(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("list the tokens: %w", err)
-	}
 	planner := a.newUndoPlanner(options, result)
-	return planner, planner.selectTokens(snapshot)
+	var err error
+	if planner.known, err = loadLineages(a.directory); err != nil {
+		return nil, err
+	}
+	return planner, planner.selectTokens(ctx, source)
 }
 
 // planUndo passes the timeline of each key that has an undone change to visit.
@@ -148,12 +177,25 @@ func (planner *undoPlanner) countLateChanges(ctx context.Context, source Source)
 	if cursor == "" {
 		return nil
 	}
-	return readUntilCaughtUp(ctx, source, cursor, func(batch client.ChangeBatch) error {
+	changeCounts := map[string]int64{}
+	err := readUntilCaughtUp(ctx, source, cursor, func(batch client.ChangeBatch) error {
 		for _, change := range batch.Changes {
-			if planner.isUndone(change) && strings.HasPrefix(change.Key, options.Prefix) && change.TokenID != options.OwnTokenID {
-				planner.result.LateChangeCount++
+			if !change.Time.Before(options.Since) && strings.HasPrefix(change.Key, options.Prefix) && change.TokenID != options.OwnTokenID {
+				changeCounts[change.TokenID]++
 			}
 		}
 		return nil
 	})
+	// A selected token may have created others meanwhile.
+	if err == nil {
+		err = planner.selectTokens(ctx, source)
+	}
+	for _, id := range slices.Sorted(maps.Keys(changeCounts)) {
+		if result := planner.result; planner.isSelected[id] {
+			result.LateChangeCount += changeCounts[id]
+		} else if planner.isUntraced(id) && !slices.Contains(result.UntracedTokenIDs, id) {
+			result.UntracedTokenIDs = append(result.UntracedTokenIDs, id)
+		}
+	}
+	return err
 }

@@ -61,12 +61,18 @@ func (planner *undoPlanner) isUndone(change Change) bool {
 	return !change.Time.Before(planner.options.Since) && planner.isSelected[change.TokenID]
 }
 
+// isUntraced reports that an unknown token may be a descendant of a selected one, or even with KeepsCreated a replacement.
+func (planner *undoPlanner) isUntraced(tokenID string) bool {
+	_, isKnown := planner.known[tokenID]
+	return !isKnown && tokenID != "" && slices.ContainsFunc(planner.options.TokenIDs, planner.known.mayHaveCreatedTokens)
+}
+
 // selectTokens combines the cluster's current tokens with those that the archive has seen.
-func (planner *undoPlanner) selectTokens(snapshot client.TokenSnapshot) (err error) {
+func (planner *undoPlanner) selectTokens(ctx context.Context, source Source) error {
 	options, result, current := planner.options, planner.result, lineages{}
-	planner.known, err = loadLineages(planner.archive.directory)
+	snapshot, err := source.ListTokens(ctx)
 	if err = cmp.Or(err, current.addTokens(snapshot.Tokens)); err != nil {
-		return err
+		return fmt.Errorf("list the tokens: %w", err)
 	}
 	maps.Copy(planner.known, current)
 	planner.isSelected = planner.known.selectTokens(options.TokenIDs, options.OwnTokenID, options.KeepsCreated)
@@ -78,12 +84,10 @@ func (planner *undoPlanner) selectTokens(snapshot client.TokenSnapshot) (err err
 // collectKeys adds the keys of the undone changes to sorter, and describes their tokens in the result.
 func (planner *undoPlanner) collectKeys(ctx context.Context, sorter *shardsort.Sorter) error {
 	options, result, known := planner.options, planner.result, planner.known
-	mayHaveDescendants := !options.KeepsCreated && slices.ContainsFunc(options.TokenIDs, known.mayHaveCreatedTokens)
 	hasWritten, isUntraced := map[string]bool{}, map[string]bool{}
 	needsChanges := func(tokenID string) bool {
-		_, isKnown := known[tokenID]
 		hasWritten[tokenID] = true
-		return planner.isSelected[tokenID] || mayHaveDescendants && !isKnown && tokenID != ""
+		return planner.isSelected[tokenID] || planner.isUntraced(tokenID)
 	}
 	for _, read := range planner.periods {
 		for _, segment := range read.segments {

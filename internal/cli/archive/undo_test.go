@@ -96,7 +96,7 @@ func TestUndoReportsEachOutcome(t *testing.T) {
 		a.write(thief, "merged", "forged")
 		result := a.requireUndo(UndoOptions{Since: since}, false, map[string]UndoOutcome{
 			"overwritten": OutcomeRestored, "deleted": OutcomeRecreated, "created": OutcomeDeleted, "temporary": OutcomeUnchanged, "corrected": OutcomeLaterWrite,
-			"between": OutcomeRestored, "deleted twice": OutcomeLaterWrite, "copied": OutcomeSameValue, "merged": OutcomeUnknownValue,
+			"between": OutcomeLaterWrite, "deleted twice": OutcomeSuperseded, "copied": OutcomeLaterWrite, "merged": OutcomeUnknownValue,
 		})
 		a.requireValues(valueMap{"overwritten": "original", "deleted": "original", "corrected": "correction", "between": "correction", "copied": "forged", "merged": "forged"})
 		if result.ChangeCounts[thief] != 14 || !slices.Equal(result.ValidTokenIDs, []string{thief}) {
@@ -167,7 +167,7 @@ func TestUndoAcrossGapKeepsUnseenChanges(t *testing.T) {
 				a.write(thief, "forged twice", "forged again")
 				a.write(thief, "corrected and forged", "forged again")
 				a.write(thief, "deleted and forged", "forged again")
-				outcomes["corrected and forged"], values["deleted and forged"] = OutcomeRestored, "forged again"
+				outcomes["corrected and forged"], values["deleted and forged"] = OutcomeLaterWrite, "forged again"
 			}
 			if result := a.requireUndo(UndoOptions{Since: since}, false, outcomes); len(result.Gaps) != 1 {
 				t.Errorf("expected one gap, got %v", result.Gaps)
@@ -205,7 +205,7 @@ func TestUndoSelectsDescendantsOfRevokedToken(t *testing.T) {
 		a.waitForFollower()
 		a.applyLocked(func() { a.tokens = tokens[:1] })
 		a.requireUndo(UndoOptions{Since: since, TokenIDs: []string{first}}, false, map[string]UndoOutcome{first: OutcomeDeleted})
-		a.requireUndo(UndoOptions{Since: since, KeepsCreated: true}, true, map[string]UndoOutcome{thief: OutcomeDeleted, replacement: OutcomeDeleted})
+		a.requireUndo(UndoOptions{Since: since, KeepsCreated: true}, false, map[string]UndoOutcome{thief: OutcomeDeleted, replacement: OutcomeDeleted})
 		result := a.requireUndo(UndoOptions{Since: since}, false, map[string]UndoOutcome{
 			thief: OutcomeUnchanged, replacement: OutcomeUnchanged, child: OutcomeDeleted, grandchild: OutcomeDeleted,
 		})

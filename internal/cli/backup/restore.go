@@ -32,6 +32,8 @@ type RestoreOptions struct {
 	MayDropLostPages bool
 	// Prefix is set only for RestorePrefix.
 	Prefix string
+	// Job is set only for Restore, and has its InputDigest.
+	Job bulk.Job
 }
 
 // RestoreTotals describes a restore.
@@ -64,27 +66,19 @@ type restorer struct {
 }
 
 // Restore stores a verified backup, whose entries are in sorter. It closes every shard before it changes any, and
-// opens them once all are complete. Every run starts a new generation, also one that resumes from a checkpoint,
-// unless the last run of the same job has stored every key.
+// opens them once all are complete. Every run starts a new generation, also one that resumes from a checkpoint.
+// It refuses a job that has stored every key, which needs LastRestore.Complete.
 func Restore(ctx context.Context, cluster bulk.Cluster, summary Summary, sorter *shardsort.Sorter, options RestoreOptions) (RestoreTotals, error) {
 	options.MayOverwrite = options.MayOverwrite || options.DeleteExtraKeys
 	job := &restorer{cluster: cluster, summary: summary, sorter: sorter, options: options}
 	if err := job.prepareRun(ctx); err != nil {
 		return RestoreTotals{}, fmt.Errorf("%w: %w", ErrNothingRestored, errors.Join(err, job.undoPreviousRun(ctx, err)))
 	}
-	totals := RestoreTotals{Generation: job.run.Generation, WasImported: job.run.Phase == wire.RestoreOpening}
-	var err error
-	if totals.WasImported {
-		_, err = openShards(ctx, cluster, func(_ int, generation uint64) bool { return generation <= job.run.Generation })
-	} else {
-		totals, err = job.restoreShards(ctx)
+	totals, err := job.restoreShards(ctx)
+	if err == nil {
+		endRun(ctx, cluster, job.run)
 	}
-	if err != nil {
-		return totals, explainForbidden(err)
-	}
-	// The restore is complete. An error here would cause a repetition, which overwrites later writes if this commit succeeded.
-	_ = commitPhase(context.WithoutCancel(ctx), cluster, job.run, wire.RestoreEnded)
-	return totals, nil
+	return totals, explainForbidden(err)
 }
 
 // prepareRun selects job.run, and changes nothing in the cluster.
@@ -97,13 +91,13 @@ func (job *restorer) prepareRun(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	name := fmt.Sprintf("%016x-%d-%t", job.sorter.GetDigest(), job.summary.FinishedAt.UnixNano(), job.options.DeleteExtraKeys)
-	if record.Run.Job == name && record.Run.Phase == wire.RestoreOpening {
-		if !slices.ContainsFunc(states, isRestoring) {
-			return errors.New(`the last restore of this backup is complete; to restore over the writes since then, run "shiftkv backup abort-restore --accept-data-loss" first`)
-		}
-		job.run = record.Run
-		return nil
+	last := newLastRestore(record.Run, job.options)
+	if err := last.checkNotImported(job.options.Job); err != nil {
+		return err
+	}
+	name := job.options.Job.String()
+	if last.Job.HasSameInput(job.options.Job) {
+		name = record.Run.Job
 	}
 	job.previous = record
 	job.run = newRun(record, max(job.summary.Generation, getMaxGeneration(states))+1, name, wire.RestoreClosing)
@@ -170,10 +164,7 @@ func (job *restorer) closeShards(ctx context.Context) error {
 	if !errors.Is(err, errOtherData) || job.run.Phase != wire.RestoreClosing {
 		return err
 	}
-	undoError := job.finishShards(ctx)
-	if undoError == nil {
-		undoError = commitPhase(ctx, cluster, job.run, wire.RestoreEnded)
-	}
+	_, undoError := abortRun(ctx, cluster, client.RestoreRecord{Run: job.run, MaxGeneration: job.run.Generation})
 	if undoError != nil {
 		return errors.Join(err, undoError)
 	}

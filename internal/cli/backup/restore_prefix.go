@@ -19,13 +19,25 @@ import (
 func RestorePrefix(ctx context.Context, cluster bulk.Cluster, run *bulk.Run, summary Summary, sorter *shardsort.Sorter, options RestoreOptions) (totals RestoreTotals, err error) {
 	options.MayOverwrite = options.MayOverwrite || options.DeleteExtraKeys
 	job := &restorer{cluster: cluster, summary: summary, sorter: sorter, options: options, isPartial: make([]bool, cluster.Sharding.ShardCount+1)}
-	if err := job.checkContent(ctx); err != nil {
-		return totals, errors.Join(fmt.Errorf("%w: %w", ErrNothingRestored, err), run.Discard(ctx))
+	// An earlier process that may have stored keys has passed this check, and later writes are no reason to stop.
+	if recorded, _ := run.GetJob(); recorded.InputDigest == 0 {
+		if err := job.checkContent(ctx); errors.Is(err, errOtherData) {
+			return totals, errors.Join(fmt.Errorf("%w: %w", ErrNothingRestored, err), run.Discard(ctx))
+		} else if err != nil {
+			return totals, fmt.Errorf("%w: %w", ErrNothingRestored, run.Fail(ctx, &totals.ImportTotals, err))
+		}
 	}
-	// The import goes first, because many deletions would end its run.
-	if totals.ImportTotals, err = run.Import(ctx, sorter, options.ImportOptions); err != nil {
-		return totals, err
-	}
+	imported, err := run.ImportAndDelete(ctx, sorter, options.ImportOptions, func() (err error) {
+		totals.ExtraKeyCount, totals.DeletedCount, err = job.deleteUnchangedKeys(ctx, run)
+		return err
+	})
+	totals.ImportTotals = imported
+	return totals, err
+}
+
+// deleteUnchangedKeys counts the keys that the backup lacks, and with DeleteExtraKeys deletes those from before the start of run.
+func (job *restorer) deleteUnchangedKeys(ctx context.Context, run *bulk.Run) (_, _ int64, err error) {
+	cluster, options := job.cluster, job.options
 	var extraKeyCount, deletedCount atomic.Int64
 	deletions, ctx := errgroup.WithContext(ctx)
 	deletions.SetLimit(bulk.MaxConcurrentWrites)
@@ -43,8 +55,7 @@ func RestorePrefix(ctx context.Context, cluster bulk.Cluster, run *bulk.Run, sum
 		return nil
 	})
 	err = cmp.Or(deletions.Wait(), err)
-	totals.ExtraKeyCount, totals.DeletedCount = extraKeyCount.Load(), deletedCount.Load()
-	return totals, err
+	return extraKeyCount.Load(), deletedCount.Load(), err
 }
 
 // deleteUnchangedKey keeps a key that was written after the start of run.

@@ -80,13 +80,16 @@ func AbortRestore(ctx context.Context, cluster bulk.Cluster) (int64, error) {
 // abortRun changes nothing unless record is still the cluster's.
 func abortRun(ctx context.Context, cluster bulk.Cluster, record client.RestoreRecord) (int64, error) {
 	// A new run refuses the delayed requests of every earlier one.
-	run := newRun(record, 0, record.Run.Job, cmp.Or(record.Run.Phase, wire.RestoreEnded))
+	run := newRun(record, 0, abortedJob, cmp.Or(record.Run.Phase, wire.RestoreEnded))
+	if record.Run.Job == "" {
+		run.Job = ""
+	}
 	if err := commitPhase(ctx, cluster, run, run.Phase); err != nil {
 		return 0, err
 	}
 	// A shard that a program of format 2 closed has no record.
 	openedCount, err := openShards(ctx, cluster, func(_ int, generation uint64) bool {
-		return record.Run.Job == "" || generation < run.Generation
+		return run.Job == "" || generation < run.Generation
 	})
 	err = errors.Join(err, commitPhase(ctx, cluster, run, wire.RestoreEnded))
 	if err != nil {

@@ -40,8 +40,9 @@ type checkpointState struct {
 	StartVersions any    `json:"start_versions,omitempty"`
 	// Fence is that of the last process that may have sent keys. The parts of a named import all have zero.
 	Fence uint32 `json:"fence,omitempty"`
-	// InputPath and HeadDigest identify the input until it has an InputDigest. The path is quoted, because it may not be UTF-8.
+	// InputPath, InputSource and HeadDigest identify the input until it has an InputDigest. The path is quoted, because it may not be UTF-8.
 	InputPath   string `json:"input_path,omitempty"`
+	InputSource uint64 `json:"input_source,omitempty,string"`
 	HeadDigest  uint64 `json:"head_digest,omitempty,string"`
 	InputDigest uint64 `json:"input_digest,omitempty,string"`
 	// IsComplete means that every key is processed, so the import may have been finished.
@@ -131,7 +132,7 @@ func (checkpoint *Checkpoint) saveState() error {
 	return nil
 }
 
-// finish removes the file after a success, so that the same command imports everything again.
+// finish removes the file after a success.
 func (checkpoint *Checkpoint) finish(importError error) error {
 	if importError != nil || checkpoint.path == "" {
 		return errors.Join(importError, checkpoint.saveState())

@@ -18,14 +18,21 @@ import (
 // headSize is the number of leading bytes that identify an input until it has been read.
 const headSize = 4 << 10
 
-func (checkpoint *Checkpoint) checkInputPath(path string) error {
-	state := &checkpoint.state
-	if state.InputDigest == 0 && state.InputPath != "" && state.InputPath != strconv.Quote(path) {
+// checkInputSource takes a Job.Source, which identifies a file until its head has been read.
+func (checkpoint *Checkpoint) checkInputSource(path string, source uint64) error {
+	switch state := &checkpoint.state; {
+	case state.InputDigest != 0 || state.InputPath == "":
+	case state.InputPath != strconv.Quote(path):
 		return checkpoint.newRefusal(fmt.Errorf("its import did not finish reading %s, which may differ from %q", state.InputPath, path))
+	case state.HeadDigest == 0 && state.InputSource != source:
+		return checkpoint.newRefusal(fmt.Errorf("its import did not finish reading %s, which has been created or changed since", state.InputPath))
 	}
-	state.InputPath = strconv.Quote(path)
+	checkpoint.state.InputPath, checkpoint.state.InputSource = strconv.Quote(path), source
 	return nil
 }
+
+// GetInputDigest returns that of the last successful CheckInput.
+func (checkpoint *Checkpoint) GetInputDigest() uint64 { return checkpoint.state.InputDigest }
 
 // CheckInput passes input to read, which returns the digest of its entries. It fails if an earlier process had another input.
 func (checkpoint *Checkpoint) CheckInput(input io.Reader, read func(io.Reader) (uint64, error)) error {

@@ -1,11 +1,11 @@
 package bulk
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
@@ -40,13 +40,16 @@ func (cluster Cluster) StartImport(ctx context.Context, run *client.ImportRun, p
 	return err
 }
 
-// RunOptions describe one "import FILE" command.
+// RunOptions describe one command that imports keys.
 type RunOptions struct {
 	// ID, unless empty, names an import that another command has started, and that another will end.
 	ID string
 	// Action names what the checkpoint is valid for. It starts with ImportAction.
 	Action                    string
 	InputPath, CheckpointPath string
+	// Job, unless zero, lets a repetition find the run. IsSourceExact means that its source determines the input.
+	Job           Job
+	IsSourceExact bool
 }
 
 // Run is one process's use of an import run, from before it reads its input until its result.
@@ -54,82 +57,118 @@ type Run struct {
 	Checkpoint *Checkpoint
 
 	cluster Cluster
-	run     *client.ImportRun
+	// run is replaced and never modified once its renewal has started.
+	run *client.ImportRun
 	// isOwner means that this command starts and ends the run, which no other input shares.
 	isOwner bool
-	// isResumed means that an earlier process has saved the checkpoint.
+	// isResumed means that an earlier process has saved the checkpoint, or recorded the job.
 	isResumed bool
+	// known has the token's runs from before this process. selected has the fields that Import appends to job.
+	known         jobList
+	job, selected Job
 	// initialStatus counts the keys that earlier processes have stored.
 	initialStatus client.ImportRunStatus
 	stopRenewal   context.CancelFunc
 }
 
-// OpenRun joins the import that options or its checkpoint names, or else starts one. A new checkpoint is saved only once
-// every shard has the run. After a success, the caller must call Import, Fail or Discard.
+// OpenRun joins the import that options, its checkpoint or its job names, or else starts one. A new checkpoint is saved only
+// once every shard has the run. After a success, the caller must call Import, Fail or Discard, and with a job first SelectJob.
 func (cluster Cluster) OpenRun(ctx context.Context, options RunOptions) (*Run, error) {
 	if options.ID != "" {
-		options.Action += " --id " + options.ID
+		options.Action, options.Job = options.Action+" --id "+options.ID, Job{}
 	}
 	checkpoint, isResumed, err := loadCheckpoint(options.CheckpointPath, fmt.Sprintf("%s, part %s, into cluster %s", options.Action, cluster.Part, cluster.Sharding.ClusterID))
 	if err == nil {
-		err = checkpoint.checkInputPath(options.InputPath)
+		err = checkpoint.checkInputSource(options.InputPath, options.Job.Source)
 	}
-	if err != nil {
-		return nil, err
+	run := &Run{
+		Checkpoint: checkpoint, cluster: cluster, run: &client.ImportRun{Shards: cluster.Sharding.ListShards()},
+		isOwner: options.ID == "", isResumed: isResumed, job: options.Job, stopRenewal: func() {},
 	}
-	run := &Run{Checkpoint: checkpoint, cluster: cluster, run: client.NewImportRun(cluster.Sharding.ListShards()), isOwner: options.ID == "", isResumed: isResumed}
-	if id := cmp.Or(options.ID, checkpoint.state.ImportID); id != "" {
-		if run.run.ID = id; run.isOwner {
-			run.run.Fence = checkpoint.state.Fence + 1
+	if err == nil && (options.ID != "" || options.Job.Command != 0) {
+		run.known, err = cluster.listJobs(ctx, run.run.Shards)
+	}
+	switch {
+	case err != nil:
+	case options.ID != "":
+		if listed, _ := run.known.findID(options.ID); run.known.recordsJobs && (listed.Job == "" || strings.HasPrefix(listed.Job, partsBegun)) {
+			run.run.Job = partsBegun
 		}
-		err = run.resumeImport(ctx)
-	} else {
-		run.run.IsTransient = checkpoint.path == ""
-		err = cluster.StartImport(ctx, run.run, run.saveStatus)
+		run.run.ID = options.ID
+		err = run.resumeImport(ctx, func(refusal error) error { return refusal })
+	case checkpoint.state.ImportID != "":
+		listed, _ := run.known.findID(checkpoint.state.ImportID)
+		run.job, run.run.ID, run.run.Fence = listed.job, checkpoint.state.ImportID, max(checkpoint.state.Fence, listed.Fence)+1
+		err = run.resumeImport(ctx, func(refusal error) error {
+			// The checkpoint keeps this refusal, so the other shards need not keep the run.
+			run.abortImport(ctx)
+			return checkpoint.newRefusal(refusal)
+		})
+	default:
+		err = run.openJob(ctx, options.IsSourceExact)
 	}
 	if err != nil {
 		return nil, err
 	}
-	ctx, run.stopRenewal = context.WithCancel(ctx)
-	go cluster.Client.KeepImportRunOpen(ctx, run.run)
 	return run, nil
 }
 
-func (run *Run) saveStatus(status client.ImportRunStatus) error {
+func (run *Run) startImport(ctx context.Context) error {
+	run.stopRenewal()
+	if run.run = client.NewImportRun(run.run.Shards); run.hasJob() {
+		run.run.Job = run.job.String()
+	} else {
+		run.run.IsTransient = run.Checkpoint.path == ""
+	}
+	return run.cluster.StartImport(ctx, run.run, func(status client.ImportRunStatus) error { return run.joinImport(ctx, status) })
+}
+
+// abortImport needs no result, because a run without keys is harmless, and expires.
+func (run *Run) abortImport(ctx context.Context) {
+	run.stopRenewal()
+	_, _ = run.cluster.sendCleanupAction(ctx, run.cluster.Client.AbortImportRun, run.run)
+}
+
+// joinImport saves the checkpoint, and keeps the run open.
+func (run *Run) joinImport(ctx context.Context, status client.ImportRunStatus) error {
 	run.initialStatus = status
 	state := &run.Checkpoint.state
 	state.ImportID, state.Fence, state.StartVersions = run.run.ID, run.run.Fence, status.StartVersions
-	return run.Checkpoint.saveState()
+	if err := run.Checkpoint.saveState(); err != nil {
+		return err
+	}
+	ctx, run.stopRenewal = context.WithCancel(ctx)
+	go run.cluster.Client.KeepImportRunOpen(ctx, run.run)
+	return nil
 }
 
-func (run *Run) resumeImport(ctx context.Context) error {
+// resumeImport passes a permanent refusal through explainRefusal.
+func (run *Run) resumeImport(ctx context.Context, explainRefusal func(error) error) error {
 	action := run.cluster.Client.ResumeImportRun
-	if run.Checkpoint.state.IsComplete {
+	if run.Checkpoint.state.IsComplete || run.job.IsStored {
 		// No key remains, and the import may have been finished.
 		action = run.cluster.Client.RenewImportRun
 	}
 	status, err := run.cluster.SendRunAction(ctx, action, run.run)
 	switch {
 	case err == nil:
-		return run.saveStatus(status)
-	case errors.Is(err, client.ErrWriteCancelled) && run.isOwner:
-		// This refusal is permanent, so the other shards need not keep the run.
-		_, _ = run.cluster.sendCleanupAction(ctx, run.cluster.Client.AbortImportRun, run.run) // Otherwise it expires.
-		return run.Checkpoint.newRefusal(err)
+		return run.joinImport(ctx, status)
+	case errors.Is(err, client.ErrWriteCancelled):
+		return explainRefusal(err)
 	default:
 		return err
 	}
 }
 
-// Discard ends a run whose input was refused, and removes its checkpoint, unless an earlier process has saved that.
+// Discard ends a run whose input was refused, and removes its checkpoint, unless an earlier process has started them.
 func (run *Run) Discard(ctx context.Context) error {
 	if run.stopRenewal(); run.isResumed {
 		return nil
 	}
 	if run.isOwner {
-		_, _ = run.cluster.sendCleanupAction(ctx, run.cluster.Client.AbortImportRun, run.run) // A run without keys is harmless, and expires.
+		run.abortImport(ctx)
 	}
-	return run.Checkpoint.finish(nil)
+	return run.RemoveCheckpoint()
 }
 
 // Fail stops the requests of a run of its own, because a later import would skip a key that one of them stores. It ends
@@ -137,7 +176,7 @@ func (run *Run) Discard(ctx context.Context) error {
 func (run *Run) Fail(ctx context.Context, totals *ImportTotals, failure error) error {
 	run.stopRenewal()
 	action := run.cluster.Client.SuspendImportRun
-	if run.run.IsTransient {
+	if run.GetOpenID() == "" {
 		action = run.cluster.Client.AbortImportRun
 	}
 	if run.isOwner {
@@ -152,8 +191,28 @@ func (run *Run) Fail(ctx context.Context, totals *ImportTotals, failure error) e
 // Import stores the entries of a finished sorter, checks that no shard has lost them, and ends a run of its own.
 // The totals are valid also with an error. After a success, the caller prints the result and calls RemoveCheckpoint.
 func (run *Run) Import(ctx context.Context, sorter *shardsort.Sorter, options ImportOptions) (ImportTotals, error) {
+	return run.ImportAndDelete(ctx, sorter, options, nil)
+}
+
+// ImportAndDelete is Import, and calls deleteKeys, unless it is nil, before the end. Many deletions would keep the run from
+// storing keys, so they come last, and a repetition that finds them begun stores nothing.
+func (run *Run) ImportAndDelete(ctx context.Context, sorter *shardsort.Sorter, options ImportOptions, deleteKeys func() error) (totals ImportTotals, err error) {
 	options.run = run.run
-	totals, err := run.cluster.Import(ctx, sorter, options)
+	job := run.job
+	if job.InputDigest == 0 {
+		job.InputDigest, job.Instant = run.selected.InputDigest, run.selected.Instant
+	}
+	if err = run.extendJob(ctx, job); err == nil && !job.IsStored {
+		totals, err = run.cluster.Import(ctx, sorter, options)
+	}
+	if err == nil && run.hasJob() && !options.IfAbsent && totals.SkippedCount+totals.ResumedCount > 0 {
+		err = run.checkOverlap(ctx)
+	}
+	if job.IsStored = true; err == nil && deleteKeys != nil {
+		if err = run.extendJob(ctx, job); err == nil {
+			err = deleteKeys()
+		}
+	}
 	if err == nil {
 		err = run.completeImport(ctx, &totals)
 	}
@@ -175,6 +234,9 @@ func (run *Run) completeImport(ctx context.Context, totals *ImportTotals) error 
 		action = run.cluster.Client.FinishImportRun
 	}
 	status, err := run.cluster.SendRunAction(ctx, action, run.run)
+	if err == nil && !run.isOwner {
+		err = run.recordCompletePart(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("all keys were processed, but not every shard has confirmed that it has them: %w", err)
 	}
@@ -196,7 +258,7 @@ func (run *Run) correctTotals(totals *ImportTotals, status client.ImportRunStatu
 	}
 }
 
-// RemoveCheckpoint makes the next command without an ID a new import.
+// RemoveCheckpoint leaves the job as the only record of the import.
 func (run *Run) RemoveCheckpoint() error { return run.Checkpoint.finish(nil) }
 
 // GetStartVersion returns a version that is less than that of every write in shard since the import's start.
@@ -206,7 +268,8 @@ func (run *Run) GetStartVersion(shard int) (uint64, error) {
 
 // GetOpenID returns the ID of an import that stays open after a failure, or an empty string.
 func (run *Run) GetOpenID() string {
-	if run.run.IsTransient {
+	// Nothing identifies the job of a pipe until that has been read.
+	if run.run.IsTransient || run.hasJob() && run.job.Source == 0 && run.job.InputDigest == 0 && run.Checkpoint.path == "" {
 		return ""
 	}
 	return run.run.ID

@@ -135,7 +135,8 @@ func newBackupRestoreCommand() *cobra.Command {
 
 The whole file is verified before anything changes. A cluster with other data than the backup's needs
 --overwrite, or --delete-extra-keys. Clients get "unavailable" until the restore is complete: after a failure,
-run the command again. If every copy of an index page is lost, --overwrite also needs --accept-data-loss.
+run the command again. A repetition keeps the writes since the first command, so a new restore of the same
+input needs --job NAME. If every copy of an index page is lost, --overwrite also needs --accept-data-loss.
 
 DIR is the archive of "backup follow". Its newest state is restored, or with --time that of a point in time.
 
@@ -156,7 +157,7 @@ Any node can have that state, so every node must answer, be removed, or be liste
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that writes since the backup may be lost, with --shard, in lost index pages, or in a salvaged backup")
 	waivedLists := command.Flags().StringArray("without-nodes", nil, "with --shard, do not wait for the nodes `IDS`, such as 0,5-7, and lose the writes that only they have")
 	timeText := command.Flags().String("time", "", "restore an archive's state at this `TIME`, such as "+archive.TimeExamples)
-	command.Flags().StringVar(&options.Prefix, "prefix", "", "restore only the keys that start with `PREFIX`, while the cluster serves")
+	addPrefixFlags(command, &options.Prefix, "restore only the keys that start with `PREFIX`, while the cluster serves")
 	command.MarkFlagsMutuallyExclusive("shard", "delete-extra-keys")
 	command.MarkFlagsMutuallyExclusive("shard", "prefix")
 	command.MarkFlagsMutuallyExclusive("checkpoint", "prefix")
@@ -207,35 +208,6 @@ func describeExtraKeys(totals backup.RestoreTotals, options backup.RestoreOption
 	default:
 		return ""
 	}
-}
-
-func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, input backupInput, options backup.RestoreOptions) (totals backup.RestoreTotals, err error) {
-	sorter, err := flags.newSorter(cluster)
-	if err != nil {
-		return totals, err
-	}
-	defer sorter.Close()
-	summary, err := input.readInto(ctx, command, cluster, sorter)
-	if err == nil {
-		err = checkDataLossFlag(command, summary, options)
-	}
-	// The backup's own cluster keeps the results of its writes.
-	if err == nil && summary.ClusterID != cluster.Sharding.ClusterID {
-		err = backup.WaitForWriteIDs(ctx, cluster, summary, command.ErrOrStderr())
-	}
-	if err != nil {
-		return totals, fmt.Errorf("nothing was restored: %w", err)
-	}
-	err = flags.runImport(command, cluster, sorter, "restore", func(importOptions bulk.ImportOptions) (_ bulk.ImportTotals, err error) {
-		options.ImportOptions = importOptions
-		totals, err = backup.Restore(ctx, cluster, summary, sorter, options)
-		totals.RepeatedCount = 0 // It counts the older versions in an archive.
-		if err != nil && !errors.Is(err, backup.ErrNothingRestored) {
-			fmt.Fprintln(command.ErrOrStderr(), `The cluster may refuse clients until a restore succeeds: see "shiftkv status".`)
-		}
-		return totals.ImportTotals, err
-	})
-	return totals, err
 }
 
 func newBackupAbortRestoreCommand() *cobra.Command {

@@ -1,8 +1,8 @@
 package data
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -15,13 +15,13 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
-	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // backupInput is what a restore reads: the keys under prefix in a backup file, or in an archive at instant.
 type backupInput struct {
 	path, prefix, temporaryDirectory string
-	// instant is zero for the newest state.
+	// time is empty, and instant zero, for the newest state.
+	time    timeFlag
 	instant time.Time
 }
 
@@ -30,20 +30,13 @@ func isDirectory(path string) bool {
 	return path != "-" && err == nil && info.IsDir()
 }
 
-// checkPrefixFlag keeps an unset shell variable from selecting all keys.
-func checkPrefixFlag(command *cobra.Command, prefix string) error {
-	if command.Flags().Changed("prefix") && prefix == "" {
-		return errors.New("--prefix is empty; omit it to select all keys")
-	}
-	return nil
-}
-
 func newBackupInput(command *cobra.Command, path, timeText, prefix, temporaryDirectory string) (input backupInput, err error) {
 	input = backupInput{path: path, prefix: prefix, temporaryDirectory: temporaryDirectory}
 	if command.Flags().Changed("time") {
-		if input.instant, err = archive.ParseTime(timeText, time.Now()); err != nil {
-			return input, fmt.Errorf("--time: %w", err)
+		if input.time, err = parseTimeFlag("time", timeText); err != nil {
+			return input, err
 		}
+		input.instant = input.time.resolveTime(time.Now())
 		if !isDirectory(path) {
 			return input, fmt.Errorf(`--time needs the directory of "backup follow", and %q is no directory`, path)
 		}
@@ -97,40 +90,36 @@ func (input backupInput) readInto(ctx context.Context, command *cobra.Command, c
 	return summary, err
 }
 
-// restorePrefix starts its import before it reads the backup, so that every write after the command's start wins.
-func restorePrefix(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, input backupInput, options backup.RestoreOptions) error {
-	if prefixes := cluster.Sharding.GetTokenPrefixes(); !wire.HasAnyPrefix(options.Prefix, prefixes) {
-		return fmt.Errorf("--prefix %q is outside the token's prefixes %q", options.Prefix, prefixes)
+// newJob takes the options that make a restore of this input another job.
+func (input backupInput) newJob(options ...any) (bulk.Job, error) {
+	source, err := describeSource(input.path)
+	return bulk.NewJob(source, append(options, "restore", input.prefix, input.time.getIdentity())...), err
+}
+
+// readJobInput returns a finished sorter with the input of job, and sets its InputDigest and Instant. The repetition of a
+// job reads an archive at the same point.
+func (input backupInput) readJobInput(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, job *bulk.Job) (*shardsort.Sorter, backup.Summary, error) {
+	isArchive := isDirectory(input.path)
+	for input.instant = input.time.resolveTime(job.StartedAt); ; input.instant = job.Instant {
+		sorter, err := flags.newSorter(cluster)
+		if err != nil {
+			return nil, backup.Summary{}, err
+		}
+		summary, err := input.readInto(ctx, command, cluster, sorter)
+		if err = cmp.Or(err, sorter.Finish()); err != nil {
+			sorter.Close()
+			return nil, summary, err
+		}
+		switch digest := sorter.GetDigest(); {
+		case !isArchive:
+			job.InputDigest = max(1, digest^uint64(summary.FinishedAt.UnixNano()))
+		case job.InputDigest == 0:
+			job.InputDigest, job.Instant = max(1, digest), summary.FinishedAt
+		case input.instant.IsZero() && job.InputDigest != digest:
+			// The archive has grown. Its newest state was tried first, because only that one tells a successor that it is complete.
+			sorter.Close()
+			continue
+		}
+		return sorter, summary, nil
 	}
-	sorter, err := flags.newSorter(cluster)
-	if err != nil {
-		return err
-	}
-	defer sorter.Close()
-	run, err := cluster.OpenRun(ctx, bulk.RunOptions{Action: bulk.ImportAction})
-	if err != nil {
-		return fmt.Errorf("%w: %w", backup.ErrNothingRestored, err)
-	}
-	summary, err := input.readInto(ctx, command, cluster, sorter)
-	if err == nil && sorter.GetEntryCount() == 0 && !options.DeleteExtraKeys {
-		err = fmt.Errorf("the backup has no key that starts with %q", options.Prefix)
-	}
-	if err == nil {
-		err = errors.Join(checkDataLossFlag(command, summary, options), sorter.Finish())
-	}
-	if err != nil {
-		return errors.Join(fmt.Errorf("%w: %w", backup.ErrNothingRestored, err), run.Discard(ctx))
-	}
-	var totals backup.RestoreTotals
-	err = flags.runWithCheckpoint(command, sorter, run.Checkpoint, "", func(importOptions bulk.ImportOptions) (_ bulk.ImportTotals, err error) {
-		options.ImportOptions = importOptions
-		totals, err = backup.RestorePrefix(ctx, cluster, run, summary, sorter, options)
-		totals.RepeatedCount = 0 // It counts the older versions in an archive.
-		return totals.ImportTotals, err
-	})
-	if err != nil {
-		return err
-	}
-	return printFinalResult(command, flags.isJSON, totals, "Restored %d keys that start with %q.\n%s",
-		totals.StoredCount, options.Prefix, describeImportTotals(totals.ImportTotals)+describeExtraKeys(totals, options))
 }

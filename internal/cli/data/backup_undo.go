@@ -31,9 +31,9 @@ var outcomeDescriptions = []struct {
 	{archive.OutcomeRecreated, "deleted keys return"},
 	{archive.OutcomeDeleted, "created keys are deleted"},
 	{archive.OutcomeUnchanged, "skipped, because they already have their earlier state"},
-	{archive.OutcomeLaterWrite, "skipped, because another token wrote or deleted them later"},
-	{archive.OutcomeConflict, "skipped, because they changed during the undo or during a gap"},
-	{archive.OutcomeSameValue, "skipped, because another token wrote them later, but with a value of the undone tokens: check them"},
+	{archive.OutcomeSuperseded, "skipped, because another token deleted them, or wrote them after their repair"},
+	{archive.OutcomeLaterWrite, "have another token's later change, which may build on an undone one: check them"},
+	{archive.OutcomeConflict, "skipped, because they changed during the undo or during a gap: repeat the command, or check them"},
 	{archive.OutcomeUnknownValue, "skipped, because the archive lacks their earlier state: check them"},
 	{archive.OutcomeGap, "skipped, because another token may have deleted them again during a gap: check them"},
 }
@@ -44,6 +44,7 @@ type undoCommand struct {
 	*cobra.Command
 	flags              *bulkFlags
 	options            archive.UndoOptions
+	since              timeFlag
 	temporaryDirectory string
 	isDryRun           bool
 	output             *bufio.Writer
@@ -57,7 +58,8 @@ func newBackupUndoCommand() *cobra.Command {
 Your token needs the role write, and backup or admin. Revoke the stolen token first.
 
 Each key gets the state that it had before the token changed it. A key that another token has written or deleted
-since then stays as it is, also during the undo. After an interruption, repeat the command.
+since then stays as it is, also during the undo. After an interruption, repeat the command: an age in
+--since counts from its first start.
 
 Like "token revoke", an ID also selects that token's replacements, and all tokens that they created.
 
@@ -65,11 +67,12 @@ It lists the skipped keys, and with --dry-run the others too. The exit code is 2
 		Args: cobra.ExactArgs(1),
 	}}
 	command.flags = addBulkFlags(command.Command)
+	command.flags.addJobFlag(command.Command)
 	flags := command.Flags()
 	flags.Lookup("json").Usage = "print each listed key, and then the result, as a line of JSON"
 	flags.StringSliceVar(&command.options.TokenIDs, "token-id", nil, "`ID` of the token, from \"token list\" or \"backup history\"; repeatable")
 	sinceText := flags.String("since", "", "undo the changes from this `TIME` on, such as "+archive.TimeExamples)
-	flags.StringVar(&command.options.Prefix, "prefix", "", "undo only the keys that start with `PREFIX`")
+	addPrefixFlags(command.Command, &command.options.Prefix, "undo only the keys that start with `PREFIX`")
 	flags.BoolVar(&command.options.KeepsCreated, "keep-created", false, "keep the changes of the tokens that these tokens created")
 	flags.BoolVar(&command.isDryRun, "dry-run", false, "list what would be undone, and change nothing")
 	flags.StringVar(&command.temporaryDirectory, "temp-dir", os.TempDir(), "`DIRECTORY` with room for the earlier values, and for the changes that the archive does not have yet")
@@ -95,8 +98,8 @@ func (command *undoCommand) parseFlags(sinceText string) (err error) {
 			return errors.New(`--token-id must be 16 hexadecimal digits, as "token list" and "backup history" print them, and not the token itself`)
 		}
 	}
-	if options.Since, err = archive.ParseTime(sinceText, time.Now()); err != nil {
-		return fmt.Errorf("--since: %w", err)
+	if command.since, err = parseTimeFlag("since", sinceText); err != nil {
+		return err
 	}
 	return checkPrefixFlag(command.Command, options.Prefix)
 }
@@ -119,8 +122,14 @@ func (command *undoCommand) undoChanges(ctx context.Context, cluster bulk.Cluste
 		return err
 	}
 	defer opened.Close()
+	record, err := command.recordJob(ctx, cluster)
+	if err != nil {
+		return fmt.Errorf("nothing was changed: start the job, which needs the role write: %w", err)
+	}
+	command.options.Since = command.since.resolveTime(record.Job.StartedAt)
+	reportResumedJob(command.Command, record.Job, record.IsResumed && !record.IsComplete)
 	var writer archive.UndoWriter
-	if !command.isDryRun {
+	if !command.isDryRun && !record.IsComplete {
 		clusterWriter, err := archive.NewClusterWriter(ctx, cluster, command.temporaryDirectory)
 		if err != nil {
 			return fmt.Errorf("nothing was changed: start the writes, which need the role write: %w", err)
@@ -136,15 +145,31 @@ func (command *undoCommand) undoChanges(ctx context.Context, cluster bulk.Cluste
 	}
 	result, err := opened.Undo(ctx, archive.ClusterSource{Cluster: cluster}, cluster.Sharding.ClusterID, writer, command.options)
 	if progress.stopDrawing(); err != nil {
-		if len(result.KeyCounts) > 0 {
+		if len(result.KeyCounts) > 0 && writer != nil {
 			fmt.Fprint(command.ErrOrStderr(), describeKeyCounts(result), "The undo is not complete. The same command continues it.\n")
 		}
 		return errors.Join(err, command.output.Flush())
+	}
+	if record.IsComplete && result.PlannedWriteCount > 0 {
+		return errors.Join(record.Job.NewRepetitionError(time.Now(), "the selected tokens have changed keys since"), command.output.Flush())
+	}
+	if !result.NeedsRepetition() {
+		record.Finish(ctx)
 	}
 	if err := cmp.Or(command.printResult(result), command.output.Flush()); err != nil || result.IsComplete() {
 		return err
 	}
 	return exitError{errors.New("some of the token's changes may remain, for the reasons in the output"), exitIncomplete}
+}
+
+// recordJob records only a job with an age. With any other time, the archive and the feed tell a repetition all that it needs.
+func (command *undoCommand) recordJob(ctx context.Context, cluster bulk.Cluster) (bulk.JobRecord, error) {
+	options := command.options
+	job := bulk.NewJob("archive", "undo", command.flags.jobName, slices.Sorted(slices.Values(options.TokenIDs)), command.since.getIdentity(), options.Prefix, options.KeepsCreated)
+	if command.isDryRun || !command.since.isAge() {
+		return bulk.JobRecord{Job: job}, nil
+	}
+	return cluster.RecordJob(ctx, job)
 }
 
 func (command *undoCommand) printKey(key string, outcome archive.UndoOutcome, lastWriter string) error {

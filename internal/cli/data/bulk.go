@@ -29,7 +29,7 @@ const (
 // bulkFlags are the flags of the commands that cover many keys.
 type bulkFlags struct {
 	commonFlags
-	part               string
+	part, jobName      string
 	parallelism        int
 	discoversEndpoints bool
 }
@@ -79,7 +79,7 @@ func (flags *bulkFlags) runWithCluster(command *cobra.Command, run func(context.
 		}
 		return errors.New("interrupted before the end")
 	}
-	return err
+	return reportCompleteJob(command, flags.isJSON, err)
 }
 
 // connectCluster has a short timeout, so that a wrong URL is reported soon.

@@ -42,8 +42,10 @@ Each line is {"key": "...", "value": "..."}, with key_base64 or value_base64 for
 If a key repeats, its last line counts. The whole file is checked first: after a malformed line nothing is
 stored, unless --rejected is set. Either way the exit code is 1.
 
-A key that is written or deleted after the import has started is skipped. To divide the work among
-several machines, name the import:
+A key that is written or deleted after the import has started is skipped. The same command with the same
+input continues that import, or changes nothing once it is complete. For a new one, add --job NAME.
+
+To divide the work among several machines, name the import:
 
 ` + namedImportExample,
 		Args: cobra.ExactArgs(1),
@@ -53,6 +55,7 @@ several machines, name the import:
 	command.Flags().BoolVar(&command.ifAbsent, "if-absent", false, "skip the keys that exist")
 	command.Flags().StringVar(&command.rejectedPath, "rejected", "", "write malformed lines to `FILE`, and import the others")
 	command.Flags().StringVar(&command.importID, "id", "", "store the keys as a part of the import with this `ID` from \"import start\"")
+	command.MarkFlagsMutuallyExclusive("id", "job")
 	command.AddCommand(newImportStartCommand(), newImportFinishCommand(), newImportAbortCommand(), newImportStatusCommand())
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
 		// An empty --id is the output of a failed "import start", and must not start another import.
@@ -86,7 +89,12 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 	if command.ifAbsent {
 		action += " --if-absent"
 	}
-	run, err := cluster.OpenRun(ctx, bulk.RunOptions{ID: command.importID, Action: action, InputPath: path, CheckpointPath: command.flags.checkpointPath})
+	if name := command.flags.jobName; name != "" {
+		action += " --job " + name
+	}
+	run, err := cluster.OpenRun(ctx, bulk.RunOptions{
+		ID: command.importID, Action: action, InputPath: path, CheckpointPath: command.flags.checkpointPath, Job: bulk.NewJob(describeFile(path), action),
+	})
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
@@ -103,12 +111,19 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 	})
 	document := importDocument{RejectedCount: rejected.count}
 	switch {
-	case err != nil && rejected.isInputRefused && ctx.Err() == nil:
+	// Only a checkpoint can resume the import of a file that was truncated, or could not be read.
+	case err != nil && ctx.Err() == nil && (rejected.isInputRefused || command.flags.checkpointPath == ""):
 		return errors.Join(fmt.Errorf("nothing was imported: %w", err), run.Discard(ctx))
 	case err != nil:
 		return fmt.Errorf("nothing was imported: %w", run.Fail(ctx, &document.ImportTotals, err))
 	}
-	err = command.flags.runWithCheckpoint(command.Command, sorter, run.Checkpoint, run.GetOpenID(), func(options bulk.ImportOptions) (_ bulk.ImportTotals, err error) {
+	if err := run.SelectJob(ctx, run.Checkpoint.GetInputDigest(), time.Time{}); err != nil {
+		if err = reportCompleteJob(command.Command, command.flags.isJSON, err); err != nil {
+			return fmt.Errorf("nothing was imported: %w", err)
+		}
+		return rejected.getError()
+	}
+	err = command.flags.runWithRun(command.Command, sorter, run, func(options bulk.ImportOptions) (_ bulk.ImportTotals, err error) {
 		options.IfAbsent = command.ifAbsent
 		document.ImportTotals, err = run.Import(ctx, sorter, options)
 		return document.ImportTotals, err

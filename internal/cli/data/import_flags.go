@@ -30,6 +30,7 @@ type importFlags struct {
 func addImportFlags(command *cobra.Command) *importFlags {
 	flags := &importFlags{bulkFlags: addBulkFlags(command)}
 	flags.addParallelFlags(command)
+	flags.addJobFlag(command)
 	command.Flags().StringVar(&flags.checkpointPath, "checkpoint", "", "record the progress in `FILE`, and resume from it if it exists")
 	command.Flags().StringVar(&flags.temporaryDirectory, "temp-dir", os.TempDir(), "`DIRECTORY` with room for a sorted copy of the keys and values")
 	command.Flags().StringVar(&flags.sortMemory, "sort-memory", "256MiB", "`SIZE` of the sort buffer")
@@ -64,6 +65,13 @@ func (flags *importFlags) runImport(
 	return flags.runWithCheckpoint(command, sorter, checkpoint, "", run)
 }
 
+// runWithRun is runWithCheckpoint for the keys of run.
+func (flags *importFlags) runWithRun(command *cobra.Command, sorter *shardsort.Sorter, run *bulk.Run, store func(bulk.ImportOptions) (bulk.ImportTotals, error)) error {
+	job, isResumed := run.GetJob()
+	reportResumedJob(command, job, isResumed)
+	return flags.runWithCheckpoint(command, sorter, run.Checkpoint, run.GetOpenID(), store)
+}
+
 // runWithCheckpoint calls run with a progress bar, and says after a failure how to continue. openID, unless
 // empty, names an import that a failure does not end.
 func (flags *importFlags) runWithCheckpoint(
@@ -80,7 +88,7 @@ func (flags *importFlags) runWithCheckpoint(
 	case errors.Is(err, client.ErrWriteCancelled):
 		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored.")
 	case flags.checkpointPath == "" && openID != "":
-		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored. The same command repeats this part, and keeps later writes.")
+		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored. The same command continues, and keeps later writes.")
 	case flags.checkpointPath == "":
 		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored. The same command starts again; with --checkpoint it can resume.")
 	default:

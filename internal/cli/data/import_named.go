@@ -75,10 +75,13 @@ func newImportFinishCommand() *cobra.Command {
 		Short: "End an import, and check that no shard has lost its keys",
 		Long: `End an import, so that none of its requests takes effect any more, and print what all of its parts have stored.
 
-It fails if a shard may have lost keys of the import. It does not know the parts, so check first that each has
-succeeded. If it is interrupted, repeat it.`,
+It fails if a shard may have lost keys of the import. It also fails, and leaves the import open, if no part has
+succeeded for some shard. If it is interrupted, repeat it.`,
 	}
 	return addImportEnd(command, func(ctx context.Context, cluster bulk.Cluster, run *client.ImportRun, isJSON bool) error {
+		if err := cluster.CheckParts(ctx, run); err != nil {
+			return fmt.Errorf("the import stays open: %w", err)
+		}
 		status, err := cluster.SendRunAction(ctx, cluster.Client.FinishImportRun, run)
 		if err != nil {
 			return fmt.Errorf("finish the import: %w", err)

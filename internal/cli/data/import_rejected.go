@@ -43,11 +43,14 @@ func newRejectedLines(path, inputPath string) (*rejectedLines, error) {
 	return &rejectedLines{path: path, file: file}, err
 }
 
-// addLine takes the reader's current line. Without a file, it returns the reason.
+// addLine takes the reader's current line. Without a file, or for a truncated input, it returns the reason.
 func (rejected *rejectedLines) addLine(reader *jsonlines.Reader, reason error) error {
 	reason = fmt.Errorf("line %d: %w", reader.GetLineNumber(), reason)
+	if reader.IsLineUnterminated() {
+		return fmt.Errorf("%w; the input ends inside that line, so it may be truncated, like the output of a killed export", reason)
+	}
 	if rejected.file == nil {
-		rejected.isInputRefused = !reader.IsLineUnterminated()
+		rejected.isInputRefused = true
 		return reason
 	}
 	if rejected.count++; rejected.count <= maxReportedLines {

@@ -1,0 +1,84 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// abortedJob replaces the job of a restore that has ended without storing every key.
+const abortedJob = "aborted"
+
+// LastRestore is the cluster's last restore of all shards.
+type LastRestore struct {
+	// Job is zero if no command can repeat it.
+	Job bulk.Job
+	run client.RestoreRun
+}
+
+// GetLastRestore returns what a restore with options may repeat.
+func GetLastRestore(ctx context.Context, cluster bulk.Cluster, options RestoreOptions) (LastRestore, error) {
+	if err := CheckTokenPrefix(cluster); err != nil {
+		return LastRestore{}, err
+	}
+	record, err := getRestoreRecord(ctx, cluster)
+	return newLastRestore(record.Run, options), err
+}
+
+// newLastRestore lets a repetition add --overwrite, until the restore has ended. From then on that is another command.
+func newLastRestore(run client.RestoreRun, options RestoreOptions) LastRestore {
+	if run.Phase == wire.RestoreEnded && (options.MayOverwrite || options.DeleteExtraKeys) && !strings.HasPrefix(run.ID, overwriteRunPrefix) {
+		return LastRestore{run: run}
+	}
+	return LastRestore{Job: bulk.ParseJob(run.Job), run: run}
+}
+
+// IsInProgress reports that shards may be closed.
+func (last LastRestore) IsInProgress() bool {
+	return last.run.Phase != 0 && last.run.Phase != wire.RestoreEnded
+}
+
+// IsImported reports that the restore is that of job, and has stored every key. Clients may have written since.
+func (last LastRestore) IsImported(job bulk.Job) bool {
+	return last.run.Phase >= wire.RestoreOpening && last.Job.HasSameInput(job)
+}
+
+// Complete needs IsImported. It opens the remaining shards, or returns the result of bulk.Job.NewRepetitionError.
+func (last LastRestore) Complete(ctx context.Context, cluster bulk.Cluster) (RestoreTotals, error) {
+	totals := RestoreTotals{Generation: last.run.Generation, WasImported: true}
+	states, err := getRestorableStates(ctx, cluster)
+	if err != nil {
+		return totals, err
+	}
+	if last.run.Phase == wire.RestoreEnded && !slices.ContainsFunc(states, isRestoring) {
+		return totals, last.Job.NewRepetitionError(time.Now(), "")
+	}
+	if _, err := openShards(ctx, cluster, func(_ int, generation uint64) bool { return generation <= last.run.Generation }); err != nil {
+		return totals, err
+	}
+	endRun(ctx, cluster, last.run)
+	return totals, nil
+}
+
+// endRun follows the opening of every shard. The restore is complete also if it fails.
+func endRun(ctx context.Context, cluster bulk.Cluster, run client.RestoreRun) {
+	_ = commitPhase(context.WithoutCancel(ctx), cluster, run, wire.RestoreEnded)
+}
+
+// checkNotImported refuses a new run that would erase the writes since an earlier one of the same job has opened the shards.
+func (last LastRestore) checkNotImported(job bulk.Job) error {
+	switch {
+	case last.IsImported(job):
+		return errors.New("another process has stored every key of this job meanwhile: repeat the command")
+	case last.run.Phase == wire.RestoreOpening && last.Job.Command == 0 && last.run.Job != abortedJob:
+		return errors.New(`the restore of another release has stored every key, and clients may have written since: ` +
+			`"shiftkv backup abort-restore --accept-data-loss" opens the remaining shards, and loses nothing in this case`)
+	}
+	return nil
+}

@@ -1,0 +1,216 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/jorvik-press/shiftkv/client"
+)
+
+// NewJobAdvice ends the messages about a job that a command cannot continue.
+const NewJobAdvice = "To start a new job, which overwrites the writes since then, add --job with a new name."
+
+// maxRepetitionDelay is the time after its start in which a complete job is reported as a success. A later command is more
+// likely a scheduled one that expects a new job, so it fails.
+const maxRepetitionDelay = 12 * time.Hour
+
+// Job is what the cluster records of a command that changes many keys, so that a repetition continues it. No field depends
+// on when the repetition runs. The record only grows: the fields from InputDigest on are appended later.
+type Job struct {
+	// Command identifies the action and its options. Source identifies the input before it is read, and is zero for a pipe.
+	Command, Source uint64
+	// StartedAt is the time from which an age such as "2h ago" counts.
+	StartedAt time.Time
+	// InputDigest is zero until the job may store keys. Instant, unless zero, is the point at which it has read an archive.
+	InputDigest uint64
+	Instant     time.Time
+	// IsStored means that only deletions remain.
+	IsStored bool
+}
+
+// NewJob returns a job that starts now. source is empty for a pipe.
+func NewJob(source string, command ...any) Job {
+	job := Job{Command: max(1, xxhash.Sum64String(fmt.Sprintf("%#v", command))), StartedAt: time.UnixMilli(time.Now().UnixMilli())}
+	if source != "" {
+		job.Source = max(1, xxhash.Sum64String(source))
+	}
+	return job
+}
+
+// String returns the record, which has at most 64 bytes without IsStored, and is empty for the zero Job.
+func (job Job) String() string {
+	if job.Command == 0 {
+		return ""
+	}
+	fields := []uint64{job.Command, job.Source, uint64(job.StartedAt.UnixMilli())}
+	if job.InputDigest != 0 {
+		fields = append(fields, job.InputDigest, uint64(max(0, job.Instant.UnixMicro())))
+	}
+	if job.IsStored {
+		fields = append(fields, 1)
+	}
+	var record strings.Builder
+	for _, field := range fields {
+		record.WriteString(strconv.FormatUint(field, 36) + ".")
+	}
+	return record.String()
+}
+
+// ParseJob reverses Job.String. It returns the zero Job for the record of another program.
+func ParseJob(record string) Job {
+	var fields [6]uint64
+	texts := strings.Split(record, ".")
+	for index, text := range texts[:min(len(texts)-1, len(fields))] {
+		fields[index], _ = strconv.ParseUint(text, 36, 64) // The comparison below finds a malformed field.
+	}
+	job := Job{Command: fields[0], Source: fields[1], StartedAt: time.UnixMilli(int64(fields[2])), InputDigest: fields[3], IsStored: fields[5] != 0}
+	if fields[4] != 0 {
+		job.Instant = time.UnixMicro(int64(fields[4]))
+	}
+	if job.Command == 0 || job.String() != record {
+		return Job{}
+	}
+	return job
+}
+
+// HasSameSource reports whether both jobs have one command, and one input as far as that shows before it is read.
+func (job Job) HasSameSource(other Job) bool {
+	return job.Source != 0 && job.Command == other.Command && job.Source == other.Source
+}
+
+// HasSameInput reports whether both jobs have one command, and have read equal inputs.
+func (job Job) HasSameInput(other Job) bool {
+	return job.InputDigest != 0 && job.Command == other.Command && job.InputDigest == other.InputDigest
+}
+
+// FormatStart returns StartedAt for a message.
+func (job Job) FormatStart() string { return job.StartedAt.UTC().Format(time.RFC3339) }
+
+// CompleteJobError is the result of a command whose job an earlier process has completed. The command has changed nothing,
+// and exits with 0.
+type CompleteJobError struct{ Job Job }
+
+func (err CompleteJobError) Error() string {
+	text := fmt.Sprintf("This job started at %s, and is already complete, so nothing was changed.\n", err.Job.FormatStart())
+	if instant := err.Job.Instant; !instant.IsZero() {
+		text += fmt.Sprintf("It has restored the archive's state at %s.\n", instant.UTC().Format(time.RFC3339))
+	}
+	return text + NewJobAdvice
+}
+
+// NewRepetitionError returns the result of a command that repeats the complete job at the time now. objection, unless
+// empty, says why the operator may not have meant a repetition, which makes it a failure.
+func (job Job) NewRepetitionError(now time.Time, objection string) error {
+	if objection == "" && now.Sub(job.StartedAt) > maxRepetitionDelay {
+		objection = fmt.Sprintf("that was over %.0f hours ago", maxRepetitionDelay.Hours())
+	}
+	if objection == "" {
+		return CompleteJobError{job}
+	}
+	return fmt.Errorf("the same command has completed its job of %s, but %s. %s", job.FormatStart(), objection, NewJobAdvice)
+}
+
+// listedJob is one of the token's runs. Its job is zero unless this program has recorded one.
+type listedJob struct {
+	client.OpenImport
+	job        Job
+	isFinished bool
+}
+
+// jobList has the token's runs, oldest first.
+type jobList struct {
+	jobs []listedJob
+	// recordsJobs is false until the cluster has finalized wire.SafetyFormat.
+	recordsJobs bool
+}
+
+func (cluster Cluster) listJobs(ctx context.Context, shards []int) (list jobList, err error) {
+	err = cluster.RunRequest(ctx, func(ctx context.Context) error {
+		imports, err := cluster.Client.ListImports(ctx, shards)
+		for index, run := range slices.Concat(imports.Runs, imports.FinishedJobs) {
+			if run.IsOwn {
+				list.jobs = append(list.jobs, listedJob{run, ParseJob(run.Job), index >= len(imports.Runs)})
+			}
+		}
+		list.recordsJobs = imports.RecordsJobs
+		return err
+	})
+	slices.SortFunc(list.jobs, func(first, second listedJob) int { return strings.Compare(first.ID, second.ID) })
+	return list, err
+}
+
+// findJob returns the newest run that isSelected accepts, or the zero value.
+func (list jobList) findJob(isSelected func(listedJob) bool) (listedJob, bool) {
+	for _, listed := range slices.Backward(list.jobs) {
+		if isSelected(listed) {
+			return listed, true
+		}
+	}
+	return listedJob{}, false
+}
+
+func (list jobList) findID(id string) (listedJob, bool) {
+	return list.findJob(func(listed listedJob) bool { return listed.ID == id })
+}
+
+// JobRecord holds the Job of a command that stores its keys by other means. It is a run without keys, in one shard.
+// The zero value records nothing.
+type JobRecord struct {
+	Job Job
+	// IsResumed means that an earlier process has started the job, and IsComplete that it has called Finish.
+	IsResumed, IsComplete bool
+
+	cluster Cluster
+	// run is nil if the cluster records no jobs.
+	run *client.ImportRun
+}
+
+// RecordJob is for a command with an age. It finds the job with the command and the source of job, or else records job.
+func (cluster Cluster) RecordJob(ctx context.Context, job Job) (JobRecord, error) {
+	record, run := JobRecord{Job: job, cluster: cluster}, client.NewImportRun([]int{1})
+	list, err := cluster.listJobs(ctx, run.Shards)
+	if err != nil || !list.recordsJobs {
+		return record, err
+	}
+	record.run = run
+	if listed, exists := list.findJob(func(listed listedJob) bool { return listed.job.HasSameSource(job) }); exists {
+		run.ID, record.Job, record.IsResumed, record.IsComplete = listed.ID, listed.job, true, listed.isFinished
+		if job.StartedAt.Sub(listed.job.StartedAt) > maxRepetitionDelay {
+			err = fmt.Errorf("the same command has started a job at %s, so its age would count from then: give an absolute time, or add --job with a new name",
+				listed.job.FormatStart())
+		}
+		return record, err
+	}
+	run.Job = job.String()
+	return record, cluster.StartImport(ctx, run, func(client.ImportRunStatus) error { return nil })
+}
+
+// Finish records that the job is complete. If that fails, a repetition only finds no work left.
+func (record JobRecord) Finish(ctx context.Context) {
+	if record.run != nil {
+		_, _ = record.cluster.sendCleanupAction(ctx, record.cluster.Client.FinishImportRun, record.run)
+	}
+}
+
+// Discard makes the next command a new job. If that fails, the record expires.
+func (record JobRecord) Discard(ctx context.Context) {
+	if record.run != nil {
+		_, _ = record.cluster.sendCleanupAction(ctx, record.cluster.Client.AbortImportRun, record.run)
+	}
+}
+
+// DiscardJobRecord is JobRecord.Discard for the record of job that an earlier process may have left.
+func (cluster Cluster) DiscardJobRecord(ctx context.Context, job Job) {
+	ctx, cancel := context.WithTimeout(ctx, client.ImportCleanupTimeout)
+	defer cancel()
+	list, _ := cluster.listJobs(ctx, []int{1}) // After an error, the record expires.
+	if listed, exists := list.findJob(func(listed listedJob) bool { return listed.job.HasSameSource(job) }); exists {
+		JobRecord{cluster: cluster, run: &client.ImportRun{ID: listed.ID, Shards: []int{1}}}.Discard(ctx)
+	}
+}

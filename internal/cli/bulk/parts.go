@@ -1,0 +1,52 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/client"
+)
+
+// The job of a named import says which shards its parts have covered. Each part records partsBegun in all shards, and after
+// its success partsComplete in its own.
+const (
+	partsBegun    = "parts"
+	partsComplete = partsBegun + " complete"
+)
+
+// recordCompletePart follows the success of a part.
+func (run *Run) recordCompletePart(ctx context.Context) error {
+	part := *run.run
+	part.Shards = slices.DeleteFunc(slices.Clone(part.Shards), func(shard int) bool { return !run.cluster.Part.ContainsShard(shard) })
+	if part.Job == "" || len(part.Shards) == 0 {
+		return nil
+	}
+	part.Job = partsComplete
+	_, err := run.cluster.SendRunAction(ctx, run.cluster.Client.RenewImportRun, &part)
+	return err
+}
+
+// CheckParts refuses to finish a named import of this token if a shard's part has not succeeded.
+func (cluster Cluster) CheckParts(ctx context.Context, run *client.ImportRun) error {
+	list, err := cluster.listJobs(ctx, run.Shards)
+	listed, exists := list.findID(run.ID)
+	// The finish itself reports a shard that has lost the run or its keys.
+	if !exists || !list.recordsJobs || listed.isFinished || listed.ShardCount < len(run.Shards) {
+		return err
+	}
+	if listed.Refusal != "" {
+		if _, err := cluster.SendRunAction(ctx, cluster.Client.RenewImportRun, run); errors.Is(err, client.ErrWriteCancelled) {
+			return nil
+		}
+	}
+	const advice = `Run each part, which keeps later writes, and finish again. To give up, run "shiftkv import abort"`
+	switch {
+	case listed.Job == partsBegun, listed.Job == "" && listed.StoredCount == 0:
+		return errors.New("no part has succeeded. " + advice)
+	case listed.Job == partsComplete && listed.JobShardCount < len(run.Shards):
+		return fmt.Errorf("the parts that have succeeded cover only %d of %d shards. %s", listed.JobShardCount, len(run.Shards), advice)
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+# One rule for repeated commands
+
+## Problem
+
+The manual says to repeat a failed command. Independent tests did so, and lost acknowledged writes or stored forged values with exit code 0, in four commands: see [the bug](bug-repeated-command-is-a-new-job.md).
+Each command had its own idea of "the same job". A restore's name had the present time, an import had one only with a checkpoint, and an undo and the restore of a prefix had none.
+
+## Decision
+
+A job has one record (`bulk/job.go`): a hash of the command, a hash of the source, the start time, and later the input's digest and the archive's point. An import run holds it, so a job is a named import whose name the cluster finds.
+A restore of all shards keeps the same record in its restore record, because closed shards refuse runs. The options were compared by reasoning, and only the chosen ones were built.
+
+| Where the record is | Verdict |
+|---|---|
+| A checkpoint in a default directory | It needs no format, but a repetition in a new container or on another machine would erase writes. |
+| A keyed hash in the run's UUID | It needs no format, but has no room for the digest, which is known only after the start. |
+| The catalog | Only administrators write it, and publishers import. |
+| A field of the run, which can only be appended to | Chosen. A delayed request cannot take it back, and two inputs cannot share a run. It needs format 8. |
+
+| What identifies an input | Verdict |
+|---|---|
+| Its path | A nightly file would be skipped. |
+| Its size and time | A new download of the same content would be a new job, and a pipe has neither. |
+| Its digest | It needs the whole input, and an import must start before it reads. |
+| The size and time at the start, and then the digest | Chosen. A process that finds its digest in another run ends its own, and continues that one. |
+
+`--job NAME` asks for a new job. A flag such as `--again` was rejected, because its own repetition would erase writes.
+
+A complete job cannot tell a retry from a rollback or a nightly reset, for which exit code 0 would be a wrong answer. So it is a success only for 12 hours, and only until a later import of the token has overwritten a key. Otherwise the command fails.
+
+### A killed import's delayed request
+
+| Option | Verdict |
+|---|---|
+| Refuse a start while the token has an open run | It ends parallel imports, because a killed run looks like a live one. |
+| Each start fences the token's other runs, and live ones resume | A loop of small imports could starve a large one. |
+| Compare the other runs' counts before and after | A repetition would pass. |
+| A swap marks the token's later jobs, and one that has skipped keys fails unless the marking run was finished | Chosen. It also fails if a live, older import overlaps it while clients write its keys. `import finish` accepts that result. |
+
+## Cost
+
+An import lists the runs, and commits three commands in each shard, where it committed two with a checkpoint. A failed import stays open for 72 hours, and counts against its token's 256. Programs that apply one input twice need `--job`.
+
+## What remains
+
+- The cluster forgets a job after 72 hours, or after 128 later ones of its token. A repetition with another token is a new job.
+- A plain `POST /v1/import` that is delayed starts on arrival, like any write with an unknown outcome. Its sender can cancel it, or pass `max_version`.
+- An export that another program or `>>` has written can be cut at the end of a line by a power loss. Only an end marker would show that, which other readers of JSON Lines would not expect.
+- `import finish` cannot know of a second file for the same shards.
