@@ -1221,6 +1221,7 @@ components:
         keeps_records: {type: boolean}
         undecided_count: {type: integer, format: int64}
         lost_ranges: {type: array, items: {$ref: "#/components/schemas/KeyRange"}}
+        source_version: {type: string, description: "The version of the state that a reset has kept, or 0."}
         undecided_ranges: {type: array, items: {$ref: "#/components/schemas/KeyRange"}}
     KeyRange:
       type: object

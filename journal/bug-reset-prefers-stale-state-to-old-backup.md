@@ -11,4 +11,4 @@ Fixed. Found by two independent tests of the reset: `check-salvage-stale-survivo
 **Cost.** If the shard is lost within 5 minutes and one epoch of such a backup, the reset [refuses that backup](bug-old-backup-discards-survivor-state.md).
 A backup whose clock was further behind can still be taken as older than a stale state: the file has no other evidence of its age.
 
-**Test.** `TestResetComparesTheTimeOfABackupWithoutVersions`.
+**Test.** It went with the comparison of times, which [a later fix](bug-reset-acts-before-its-loss-is-known.md) removed.

@@ -91,6 +91,9 @@ func TestLostShardIsRestoredAlone(t *testing.T) {
 	start("%s", restore).requireExit(t, 1, "still in the roster")
 	remove := fmt.Sprintf("node remove %s --lost-shard %d", strings.Trim(fmt.Sprint(lost), "[]"), shard)
 	start("%s", remove).requireExit(t, 1, "--accept-data-loss")
+	responder := startPublicResponder(t, cluster.Nodes[lost[0]].URL)
+	start("%s --accept-data-loss", remove).requireExit(t, 2, fmt.Sprintf("nodes %d are running", lost[0]))
+	responder.Close()
 	start("%s --accept-data-loss", remove).requireExit(t, 0, "Removed nodes")
 
 	// A node outside the lost group may have a newer state too.

@@ -84,29 +84,25 @@ func TestResetKeepsWritesAfterACompletedRestore(t *testing.T) {
 	s.requireValue("key", []byte("later"))
 }
 
-func TestResetComparesTheTimeOfABackupWithoutVersions(t *testing.T) {
-	for backupAge, expectedError := range map[time.Duration]error{0: api.ErrBackupOrderUnknown, 4 * time.Minute: api.ErrBackupOrderUnknown, time.Hour: nil} {
-		t.Run(backupAge.String(), func(t *testing.T) {
-			s, _ := startDisjointGroups(t, 1)
-			s.saveValue("key", []byte("kept"))
-			request := api.ResetRequest{Shard: dataShard, TokenHash: s.Genesis.Tokens[0].Hash, BackupFinishedAt: s.Genesis.CreatedAt.Add(s.Now() - backupAge)}
-			lost := s.getMembers()[:3]
-			s.Crash(lost...)
-			s.updateCatalog(api.CatalogUpdate{DeleteNodes: lost})
-			resetShard := func(operations api.Operations, done func(wire.Generation, error)) {
-				operations.ResetShard(request, done)
-			}
-			generation, err := callNode(s.fixture, s.via, resetShard)
-			s.require(errors.Is(err, expectedError), "ResetShard returned %v, expected %v", err, expectedError)
-			if err != nil {
-				request.BackupFinishedAt = request.BackupFinishedAt.Add(-time.Hour)
-				generation, err = callNode(s.fixture, s.via, resetShard)
-				s.require(err == nil, "ResetShard with an earlier backup: %v", err)
-			}
-			s.restoreKeys(generation, "key")
-			s.requireValue("key", []byte("kept"))
+func TestResetRefusesAStateFromDuringTheBackup(t *testing.T) {
+	s, _ := startDisjointGroups(t, 1)
+	version, lost := s.saveValue("key", []byte("kept")), s.getMembers()[:3]
+	s.Crash(lost...)
+	s.updateCatalog(api.CatalogUpdate{DeleteNodes: lost})
+	resetShard := func(endVersion wire.Version, isDryRun bool) (wire.Generation, error) {
+		request := api.ResetRequest{Shard: dataShard, TokenHash: s.Genesis.Tokens[0].Hash, BackupVersion: version, BackupEndVersion: endVersion, IsDryRun: isDryRun}
+		return callNode(s.fixture, s.via, func(operations api.Operations, done func(wire.Generation, error)) {
+			operations.ResetShard(request, done)
 		})
 	}
+	_, err := resetShard(version+1, false)
+	s.require(errors.Is(err, api.ErrBackupOrderUnknown), "ResetShard returned %v, expected ErrBackupOrderUnknown", err)
+	generation, err := resetShard(version, true)
+	s.require(err == nil && generation == 0, "the dry run returned generation %d and error %v", generation, err)
+	generation, err = resetShard(version, false)
+	s.require(err == nil, "ResetShard with an earlier backup: %v", err)
+	s.restoreKeys(generation, "key")
+	s.requireValue("key", []byte("kept"))
 }
 
 func TestRepeatedResetKeepsTheStateOfAnotherSurvivor(t *testing.T) {

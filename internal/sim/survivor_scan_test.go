@@ -109,17 +109,16 @@ func TestSurvivorScanFollowsAGroupThatStillCommits(t *testing.T) {
 	s.require(err == nil && len(total.LostRanges) == 0 && bytes.Equal(values["b"], second), "got %.10q, the lost ranges %q and error %v", values, total.LostRanges, err)
 }
 
-func TestSurvivorScanDiscardsNoStateForABackupWithoutVersions(t *testing.T) {
+func TestSurvivorScanDiscardsNoStateFromDuringTheBackup(t *testing.T) {
 	s, _ := startDisjointGroups(t, 1)
-	finishedAt := s.Genesis.CreatedAt.Add(s.Now())
-	s.saveValue("key", []byte("new"))
-	scanWithBackup := func(finishedAt wire.Timestamp) (api.SurvivorScanResult, error) {
+	version := s.saveValue("key", []byte("new"))
+	scanWithBackup := func(endVersion wire.Version) (api.SurvivorScanResult, error) {
 		return callNode(s.fixture, s.via, func(operations api.Operations, done func(api.SurvivorScanResult, error)) {
-			operations.ScanSurvivors(api.SurvivorScanRequest{ScanID: 1, Shard: dataShard, BackupFinishedAt: finishedAt}, done)
+			operations.ScanSurvivors(api.SurvivorScanRequest{ScanID: 1, Shard: dataShard, BackupEndVersion: endVersion}, done)
 		})
 	}
-	result, err := scanWithBackup(finishedAt)
+	result, err := scanWithBackup(version + 1)
 	s.require(errors.Is(err, api.ErrBackupOrderUnknown), "with a recent backup, got %+v and error %v, expected ErrBackupOrderUnknown", result, err)
-	result, err = scanWithBackup(finishedAt.Add(-time.Hour))
+	result, err = scanWithBackup(version)
 	s.require(err == nil && len(result.Entries) == 1, "with an earlier backup, got %+v and error %v, expected one entry", result, err)
 }

@@ -41,22 +41,15 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAn
 		return Summary{}, err
 	}
 	output.summary = Summary{ClusterID: cluster.Sharding.ClusterID, StartedAt: time.Now().UTC(), Generation: getMaxGeneration(states)}
-	output.summary.Predecessors, output.summary.StartVersions = cluster.Sharding.GetPredecessors(), map[int]uint64{}
-	for shard := 1; shard < len(states); shard++ {
-		output.summary.StartVersions[shard] = states[shard].Version
-	}
-	var mutex sync.Mutex
-	err = cluster.ScanValues(ctx, "", func(entries []client.Entry) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		reportProgress(len(entries))
-		return output.addEntries(entries)
-	})
-	if err != nil {
+	output.summary.Predecessors = cluster.Sharding.GetPredecessors()
+	if err := scanShards(ctx, cluster, output, reportProgress); err != nil {
 		return Summary{}, err
 	}
-	if output.summary.ShardVersions, err = getShardVersions(ctx, cluster); err != nil {
+	switch isConfirmed, err := confirmShardVersions(ctx, cluster); {
+	case err != nil:
 		return Summary{}, err
+	case !isConfirmed:
+		output.summary.ShardVersions = nil
 	}
 	switch finalStates, err := getRestoreStates(ctx, cluster); {
 	case err != nil:
@@ -89,6 +82,36 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAn
 		return Summary{}, err
 	}
 	return output.summary, config.SyncParentDirectory(path)
+}
+
+// scanShards reads each shard's version counter just before and after its own scan, because a reset cannot order the
+// backup and a state between the two.
+func scanShards(ctx context.Context, cluster bulk.Cluster, output *writer, reportProgress func(keyCount int)) error {
+	var mutex sync.Mutex
+	output.summary.StartVersions, output.summary.ShardVersions = map[int]uint64{}, map[int]uint64{}
+	recordVersion := func(ctx context.Context, shard int, versions map[int]uint64) error {
+		return cluster.RunRequest(ctx, func(ctx context.Context) error {
+			state, err := cluster.Client.GetRestoreState(ctx, shard)
+			mutex.Lock()
+			defer mutex.Unlock()
+			versions[shard] = state.Version
+			return err
+		})
+	}
+	return cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
+		if err := recordVersion(ctx, shard, output.summary.StartVersions); err != nil {
+			return err
+		}
+		if err := cluster.ScanShard(ctx, client.ScanRequest{Shard: shard, IncludeValues: true}, func(entries []client.Entry) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			reportProgress(len(entries))
+			return output.addEntries(entries)
+		}); err != nil {
+			return err
+		}
+		return recordVersion(ctx, shard, output.summary.ShardVersions)
+	})
 }
 
 // saveUnversionedBackup renames file to path with the suffix ".unversioned". It always returns an error, because path is unchanged.

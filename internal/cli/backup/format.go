@@ -45,9 +45,9 @@ type Summary struct {
 	ByteCount int64 `json:"byte_count"`
 	// NewestWriteAt, unless zero, is at least the time in the ID of every write that the backup has.
 	NewestWriteAt time.Time `json:"newest_write_at,omitzero"`
-	// ShardVersions has each shard's version counter from after the last scan. Earlier releases did not record it.
+	// ShardVersions has each shard's version counter from after its scan. Earlier releases did not record it.
 	ShardVersions map[int]uint64 `json:"shard_versions,omitempty"`
-	// StartVersions has each shard's version counter from before the first scan, so the backup has every change up to it.
+	// StartVersions has each shard's version counter from before its scan, so the backup has every change up to it.
 	StartVersions map[int]uint64 `json:"start_versions,omitempty"`
 	// Predecessors are the clusters that the backup's cluster succeeds.
 	Predecessors []string `json:"predecessors,omitempty"`

@@ -23,6 +23,8 @@ type SalvageReport struct {
 	// FallbackStartedAt, unless zero, is the start of the earlier backup that supplied FallbackKeyCount keys of Losses.
 	FallbackStartedAt time.Time `json:"fallback_started_at,omitzero"`
 	FallbackKeyCount  int64     `json:"fallback_key_count,omitempty"`
+	// UndecidedPath, unless empty, names the file with the values of the undecided writes.
+	UndecidedPath string `json:"undecided_file,omitempty"`
 	// Losses is stored in frames of its own.
 	Losses []Loss `json:"losses,omitempty"`
 }
@@ -44,7 +46,7 @@ const (
 )
 
 var causeDescriptions = map[string]string{
-	causeNoState:   "no survivor has a state as new as the fallback backup and the last restore",
+	causeNoState:   "no survivor has a state newer than the backup and the last restore, so all later writes are lost",
 	causeNoCopy:    "no survivor has a copy of the page or the value",
 	causeUndecided: "a last change is omitted, which may have been reported as saved or as failed",
 	causeRestoring: "the state is from before the end of a restore",
@@ -64,11 +66,20 @@ func (report *SalvageReport) FormatLines() string {
 	if len(report.Losses) > 0 {
 		text.WriteString("These keys may be absent or stale:\n")
 	}
-	for _, loss := range report.Losses {
-		fmt.Fprintf(&text, "  shard %d: %v: %s\n", loss.Shard, loss.Keys, causeDescriptions[loss.Cause])
-	}
+	text.WriteString(formatLosses(report.Losses, report.UndecidedPath))
 	if !report.FallbackStartedAt.IsZero() {
 		fmt.Fprintf(&text, "The backup of %s supplied %d keys.\n", report.FallbackStartedAt.Format(time.RFC3339), report.FallbackKeyCount)
+	}
+	return text.String()
+}
+
+func formatLosses(losses []Loss, undecidedPath string) string {
+	var text strings.Builder
+	for _, loss := range losses {
+		fmt.Fprintf(&text, "  shard %d: %v: %s\n", loss.Shard, loss.Keys, causeDescriptions[loss.Cause])
+	}
+	if undecidedPath != "" {
+		fmt.Fprintf(&text, "The omitted changes are in %q. Write again those that their publishers confirm.\n", undecidedPath)
 	}
 	return text.String()
 }

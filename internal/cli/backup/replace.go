@@ -79,13 +79,22 @@ func (summary *Summary) CheckCluster(clusterID string) error {
 	return nil
 }
 
+// isNewerThan compares the clocks of the two backups' machines only if the cluster's counters do not order them.
+func (summary *Summary) isNewerThan(other Summary) bool {
+	if summary.ClusterID != other.ClusterID || summary.StartVersions == nil || other.StartVersions == nil || summary.getChangeCount() == other.getChangeCount() {
+		return summary.StartedAt.After(other.StartedAt)
+	}
+	// The counts are modulo 2^64.
+	return int64(summary.getChangeCount()-other.getChangeCount()) > 0
+}
+
 // checkReplacement compares created with the file at path, which another run may have replaced since it had the summary initial.
 func checkReplacement(path string, initial, created Summary, mayReplaceAny bool) error {
 	if err := checkReplaceable(path); err != nil {
 		return err
 	}
 	switch current, err := readPreviousSummary(path, created.ClusterID); {
-	case !current.StartedAt.Equal(initial.StartedAt) && current.StartedAt.After(created.StartedAt):
+	case !current.StartedAt.Equal(initial.StartedAt) && current.isNewerThan(created):
 		return fmt.Errorf("refusing to replace %q: another run has saved a newer backup there, which started at %s", path, current.StartedAt.Format(time.RFC3339))
 	case mayReplaceAny:
 	case err != nil:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
@@ -83,20 +84,21 @@ func (job *restorer) dropLostPages(ctx context.Context) error {
 	return nil
 }
 
-// getShardVersions returns the version counter of each shard, or nil if a shard cannot commit, such as without its second
-// zone. A counter that this zone lacks would make a reset discard its state, which may have writes that the backup lacks.
-func getShardVersions(ctx context.Context, cluster bulk.Cluster) (map[int]uint64, error) {
-	var mutex sync.Mutex
-	versions := map[int]uint64{}
+// confirmShardVersions commits in each shard, and returns false if one cannot, such as without its second zone. That zone
+// may then lack the backup's counters, so they say nothing about a history that continues from its state.
+func confirmShardVersions(ctx context.Context, cluster bulk.Cluster) (bool, error) {
 	err := cluster.RunShardRequests(ctx, func(ctx context.Context, shard int) error {
-		version, err := cluster.Client.GetShardVersion(ctx, shard)
-		mutex.Lock()
-		defer mutex.Unlock()
-		versions[shard] = version
+		_, err := cluster.Client.GetShardVersion(ctx, shard)
 		return err
 	})
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return nil, nil
+		return false, nil
 	}
-	return versions, err
+	return err == nil, err
+}
+
+// DeleteExtraKeys deletes the keys of the restoring shards in cluster.Part that sorter lacks.
+func DeleteExtraKeys(ctx context.Context, cluster bulk.Cluster, sorter *shardsort.Sorter, generation uint64) (deletedCount int64, _ error) {
+	job := &restorer{cluster: cluster, sorter: sorter, options: RestoreOptions{DeleteExtraKeys: true, ImportOptions: bulk.ImportOptions{RestoreGeneration: generation}}}
+	return job.processExtraKeys(ctx)
 }

@@ -29,22 +29,27 @@ const survivorScanParallelism = 8
 // accessRenewalInterval is a quarter of the idle time after which a node requires a new proof of access.
 const accessRenewalInterval = 15 * time.Second
 
+// PageScanner sends one request of a scan of the survivors.
+type PageScanner func(context.Context, adminapi.SurvivorScan) (adminapi.SurvivorPage, error)
+
 // Survivors describes the remaining nodes of a cluster.
 type Survivors struct {
 	Sharding client.Sharding
 	// Predecessors is Summary.Predecessors.
 	Predecessors []string
 	LostNodes    []wire.NodeID
-	ScanPage     func(context.Context, adminapi.SurvivorScan) (adminapi.SurvivorPage, error)
+	ScanPage     PageScanner
 	// OnShardScanned, unless nil, runs after the last page of each shard.
 	OnShardScanned func()
 	// FallbackPath, unless empty, names an earlier backup that supplies the unreadable keys.
 	FallbackPath string
+	Preference   Preference
 }
 
 // salvagedShard is what the scan of one shard has found.
 type salvagedShard struct {
-	losses []Loss
+	losses          []Loss
+	undecidedWrites []adminapi.UndecidedWrite
 	// The fallback supplies the keys of fallbackRanges, which is sorted and disjoint, except for those of isKeyKnown.
 	fallbackRanges []wire.KeyRange
 	isKeyKnown     map[string]bool
@@ -79,7 +84,7 @@ func CreateFromSurvivors(ctx context.Context, survivors Survivors, path string) 
 	if job.output, err = newVersionedWriter(file, salvagedFormatVersion); err != nil {
 		return Summary{}, err
 	}
-	if err := job.writeBackup(ctx); err != nil {
+	if err := job.writeBackup(ctx, path); err != nil {
 		return Summary{}, err
 	}
 	if report := job.output.summary.Salvage; report.FallbackKeyCount > 0 && slices.ContainsFunc(report.Losses, func(loss Loss) bool { return loss.Cause == causeRestoring }) {
@@ -101,7 +106,7 @@ func CreateFromSurvivors(ctx context.Context, survivors Survivors, path string) 
 	return job.output.summary, config.SyncParentDirectory(path)
 }
 
-func (job *salvager) writeBackup(ctx context.Context) (err error) {
+func (job *salvager) writeBackup(ctx context.Context, path string) (err error) {
 	if job.fallback, err = job.verifyFallback(ctx); err != nil {
 		return err
 	}
@@ -115,8 +120,12 @@ func (job *salvager) writeBackup(ctx context.Context) (err error) {
 		return err
 	}
 	var losses []Loss
+	var undecidedWrites []adminapi.UndecidedWrite
 	for _, shard := range job.shards {
-		losses = append(losses, shard.losses...)
+		losses, undecidedWrites = append(losses, shard.losses...), append(undecidedWrites, shard.undecidedWrites...)
+	}
+	if report.UndecidedPath, err = saveUndecidedWrites(path, undecidedWrites); err != nil {
+		return err
 	}
 	summary.FinishedAt = time.Now().UTC()
 	return job.output.finishWithLosses(losses)
@@ -129,7 +138,7 @@ func (job *salvager) verifyFallback(ctx context.Context) (Summary, error) {
 	defer renewals.Wait()
 	defer cancel()
 	renewals.Go(func() {
-		scan, ticks := job.newScan(1), time.Tick(accessRenewalInterval)
+		scan, ticks := newSurvivorScan(1, job.LostNodes), time.Tick(accessRenewalInterval)
 		for {
 			select {
 			case <-ticks:
@@ -142,8 +151,8 @@ func (job *salvager) verifyFallback(ctx context.Context) (Summary, error) {
 	return job.readFallback(ctx, func(entrycodec.Entry) error { return nil })
 }
 
-func (job *salvager) newScan(shard int) adminapi.SurvivorScan {
-	return adminapi.SurvivorScan{ScanID: rand.Uint64() | 1, Shard: wire.ShardID(shard), LostNodes: job.LostNodes}
+func newSurvivorScan(shard int, lostNodes []wire.NodeID) adminapi.SurvivorScan {
+	return adminapi.SurvivorScan{ScanID: rand.Uint64() | 1, Shard: wire.ShardID(shard), LostNodes: lostNodes}
 }
 
 // readFallback returns a zero summary if there is no fallback.
@@ -193,32 +202,38 @@ func (job *salvager) raiseNewestWriteTime(instant time.Time) {
 	}
 }
 
-func (job *salvager) scanShard(ctx context.Context, shard int) error {
-	scan := job.newScan(shard)
+func (job *salvager) scanShard(ctx context.Context, shard int) (err error) {
+	scan := newSurvivorScan(shard, job.LostNodes)
 	if job.FallbackPath != "" {
-		scan.BackupVersion, scan.BackupFinishedAt = wire.Version(job.fallback.ShardVersions[shard]), wire.NewTimestamp(job.fallback.FinishedAt)
+		scan.BackupVersion, scan.BackupEndVersion = job.fallback.GetVersionBounds(shard, job.Preference)
 	}
+	job.shards[shard], err = job.ScanPage.scanShard(ctx, scan, func(page adminapi.SurvivorPage) error { return job.addPage(shard, page) })
+	if err == nil && job.OnShardScanned != nil {
+		job.OnShardScanned()
+	}
+	return err
+}
+
+// scanShard passes every page of scan to visit.
+func (scanPage PageScanner) scanShard(ctx context.Context, scan adminapi.SurvivorScan, visit func(adminapi.SurvivorPage) error) (salvagedShard, error) {
 	var total adminapi.SurvivorPage
 	for {
-		page, err := job.ScanPage(ctx, scan)
+		page, err := scanPage(ctx, scan)
 		if err == nil && page.Version < total.Version {
-			err = fmt.Errorf("the survivors' newest version fell from %d to %d during the salvage", total.Version, page.Version)
+			err = fmt.Errorf("the survivors' newest version fell from %d to %d during the scan", total.Version, page.Version)
 		}
 		if err == nil {
-			err = job.addPage(shard, page)
+			err = visit(page)
 		}
 		if err != nil {
-			return err
+			return salvagedShard{}, err
 		}
 		total.Version, total.KnownKeys = page.Version, append(total.KnownKeys, page.KnownKeys...)
 		total.LostRanges, total.UndecidedRanges = append(total.LostRanges, page.LostRanges...), append(total.UndecidedRanges, page.UndecidedRanges...)
 		total.LacksRestoredKeys, total.IsDiverged = total.LacksRestoredKeys || page.LacksRestoredKeys, total.IsDiverged || page.IsDiverged
+		total.UndecidedWrites = append(total.UndecidedWrites, page.UndecidedWrites...)
 		if scan.Start = page.NextStart; len(scan.Start) == 0 {
-			job.shards[shard] = summarizeShard(shard, total)
-			if job.OnShardScanned != nil {
-				job.OnShardScanned()
-			}
-			return nil
+			return summarizeShard(int(scan.Shard), total), nil
 		}
 	}
 }
@@ -243,7 +258,7 @@ func (job *salvager) addPage(shard int, page adminapi.SurvivorPage) error {
 
 // summarizeShard takes the union of the shard's pages as total.
 func summarizeShard(shard int, total adminapi.SurvivorPage) salvagedShard {
-	result := salvagedShard{isKeyKnown: map[string]bool{}}
+	result := salvagedShard{undecidedWrites: total.UndecidedWrites, isKeyKnown: map[string]bool{}}
 	addLosses := func(cause string, ranges ...publicapi.KeyRange) {
 		for _, keys := range ranges {
 			result.losses = append(result.losses, Loss{Shard: shard, Keys: keys, Cause: cause})

@@ -145,7 +145,8 @@ written or deleted meanwhile keeps that change. This needs only the role write.
 
 With --shard and --accept-data-loss, it restores only a shard that has lost its majority permanently. Remove
 the lost nodes first, with "shiftkv node remove --lost-shard". The newest state of the remaining nodes is kept,
-and the backup fills in what is unreadable. Writes that only the lost nodes had are lost.
+and the backup fills in what is unreadable. Writes that only the lost nodes had are lost. If any other key may
+become stale, the command lists it, changes nothing, and prints the code for --accept-stale-keys.
 Any node can have that state, so every node must answer, be removed, or be listed in --without-nodes.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -156,6 +157,9 @@ Any node can have that state, so every node must answer, be removed, or be liste
 	shard := command.Flags().Uint16("shard", 0, "restore only this lost data `SHARD`; needs the administration API")
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that writes since the backup may be lost, with --shard, in lost index pages, or in a salvaged backup")
 	waivedLists := command.Flags().StringArray("without-nodes", nil, "with --shard, do not wait for the nodes `IDS`, such as 0,5-7, and lose the writes that only they have")
+	var shardOptions shardRestoreOptions
+	command.Flags().Var(&shardOptions.preference, "prefer", "with --shard, "+backup.PreferenceUsage)
+	command.Flags().StringVar(&shardOptions.acceptedCode, "accept-stale-keys", "", "with --shard, accept the list of possibly stale keys that the command has printed with this `CODE`")
 	timeText := command.Flags().String("time", "", "restore an archive's state at this `TIME`, such as "+archive.TimeExamples)
 	addPrefixFlags(command, &options.Prefix, "restore only the keys that start with `PREFIX`, while the cluster serves")
 	command.MarkFlagsMutuallyExclusive("shard", "delete-extra-keys")
@@ -170,17 +174,19 @@ Any node can have that state, so every node must answer, be removed, or be liste
 		if hasShard && !*acceptsDataLoss {
 			return errors.New("--shard needs --accept-data-loss: the shard's writes since the backup may be lost")
 		}
-		waivedNodes, err := adminapi.ParseNodeIDs(*waivedLists)
-		if err != nil {
+		if shardOptions.waivedNodes, err = adminapi.ParseNodeIDs(*waivedLists); err != nil {
 			return err
 		}
-		if len(waivedNodes) > 0 && !hasShard {
-			return errors.New("--without-nodes needs --shard")
+		for _, name := range []string{"without-nodes", "prefer", "accept-stale-keys"} {
+			if command.Flags().Changed(name) && !hasShard {
+				return fmt.Errorf("--%s needs --shard", name)
+			}
 		}
+		shardOptions.shard, shardOptions.mayOverwrite = wire.ShardID(*shard), options.MayOverwrite
 		options.MayDropLostPages = *acceptsDataLoss
 		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
 			if hasShard {
-				return restoreShard(ctx, command, flags, cluster, input, wire.ShardID(*shard), options.MayOverwrite, waivedNodes)
+				return restoreShard(ctx, command, flags, cluster, input, shardOptions)
 			}
 			if options.Prefix != "" {
 				return restorePrefix(ctx, command, flags, cluster, input, options)

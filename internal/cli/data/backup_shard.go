@@ -12,13 +12,23 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
+// shardRestoreOptions are the flags of the restore of one shard.
+type shardRestoreOptions struct {
+	shard        wire.ShardID
+	mayOverwrite bool
+	waivedNodes  []wire.NodeID
+	preference   backup.Preference
+	// acceptedCode identifies the keys that may become stale.
+	acceptedCode string
+}
+
 // restoreShard resets a lost shard, imports the keys that no member has kept from input, and then opens it to clients.
-func restoreShard(
-	ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, input backupInput, shard wire.ShardID, mayOverwrite bool, waivedNodes []wire.NodeID,
-) error {
+func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, input backupInput, request shardRestoreOptions) error {
+	shard := request.shard
 	sorter, err := flags.newSorter(cluster)
 	if err != nil {
 		return err
@@ -30,22 +40,24 @@ func restoreShard(
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
 	fmt.Fprint(command.ErrOrStderr(), summary.Salvage.FormatLines())
-	if err := summary.CheckCluster(cluster.Sharding.ClusterID); err != nil && !mayOverwrite {
+	if err := summary.CheckCluster(cluster.Sharding.ClusterID); err != nil && !request.mayOverwrite {
 		return fmt.Errorf("nothing was restored: %w; --overwrite accepts that", err)
 	}
 	restore := adminapi.ShardRestore{
-		Shard: shard, Generation: wire.Generation(summary.Generation + 1), AcceptsDataLoss: true, Time: wire.NewTimestamp(time.Now()), WaivedNodes: waivedNodes,
+		Shard: shard, Generation: wire.Generation(summary.Generation + 1), AcceptsDataLoss: true, WaivedNodes: request.waivedNodes,
 	}
 	if summary.ClusterID == cluster.Sharding.ClusterID {
-		restore.BackupVersion, restore.BackupFinishedAt = wire.Version(summary.ShardVersions[int(shard)]), wire.NewTimestamp(summary.FinishedAt)
+		restore.BackupVersion, restore.BackupEndVersion = summary.GetVersionBounds(int(shard), request.preference)
+		if isDirectory(input.path) && summary.ShardVersions != nil {
+			// An archive has every change up to its last one, so it can be ordered with any state.
+			restore.BackupVersion, restore.BackupEndVersion = summary.GetVersionBounds(int(shard), backup.PreferBackup)
+		}
 	}
 	settings, err := flags.connection.Load()
 	if err != nil {
 		return err
 	}
-	restore, err = connection.CallAdmin(ctx, settings, newRetryReporter(command), func(admin *adminapi.Client, ctx context.Context) (adminapi.ShardRestore, error) {
-		return adminapi.StartRestore.Send(ctx, admin, restore)
-	})
+	acceptedLosses, err := startShardRestore(ctx, command, settings, &restore, request.acceptedCode)
 	if err != nil {
 		return fmt.Errorf("start the restore of shard %d: %w", shard, err)
 	}
@@ -55,6 +67,15 @@ func restoreShard(
 		salvage, err := backup.SalvageShard(ctx, cluster, int(shard), totals.Generation)
 		if err != nil {
 			return totals.ImportTotals, err
+		}
+		if err := checkResetResult(restore, salvage, acceptedLosses, request.acceptedCode); err != nil {
+			return totals.ImportTotals, err
+		}
+		// An interrupted run may have imported another backup into the empty state.
+		if salvage.SourceVersion != nil && *salvage.SourceVersion == 0 {
+			if totals.DeletedCount, err = backup.DeleteExtraKeys(ctx, cluster, sorter, totals.Generation); err != nil {
+				return totals.ImportTotals, err
+			}
 		}
 		if totals.IsStateKept, totals.UndecidedCount = salvage.KeepsRecords, salvage.UndecidedCount; len(salvage.LostRanges) > 0 {
 			totals.LostRanges = backup.LostRanges{int(shard): salvage.LostRanges}
@@ -78,6 +99,55 @@ func restoreShard(
 	}
 	return printFinalResult(command, flags.isJSON, totals, "Restored %d keys of shard %d in generation %d.\n%s",
 		totals.StoredCount, shard, totals.Generation, describeShardRestore(totals)+describeAffectedKeys(shard, totals))
+}
+
+// startShardRestore resets the shard only if acceptedCode accepts the losses, which it returns. It returns none for a
+// shard that is reset already.
+func startShardRestore(
+	ctx context.Context, command *cobra.Command, settings connection.Settings, restore *adminapi.ShardRestore, acceptedCode string,
+) (losses backup.ResetLosses, _ error) {
+	var generation wire.Generation
+	sendStart := func(isDryRun bool) (*adminapi.Client, error) {
+		return connection.CallAdmin(ctx, settings, newRetryReporter(command), func(admin *adminapi.Client, ctx context.Context) (*adminapi.Client, error) {
+			restore.IsDryRun, restore.Time = isDryRun, wire.NewTimestamp(time.Now())
+			started, err := adminapi.StartRestore.Send(ctx, admin, *restore)
+			generation = started.Generation
+			return admin, err
+		})
+	}
+	admin, err := sendStart(true)
+	if err == nil && generation == 0 {
+		fmt.Fprintln(command.ErrOrStderr(), "Reading the state of the remaining nodes.")
+		// One node caches the state of a scan.
+		scanPage := func(ctx context.Context, scan adminapi.SurvivorScan) (adminapi.SurvivorPage, error) {
+			return connection.CallAdmin(ctx, settings.WithAdminClient(admin), newRetryReporter(command), func(admin *adminapi.Client, ctx context.Context) (adminapi.SurvivorPage, error) {
+				return admin.ScanSurvivors(ctx, scan)
+			})
+		}
+		if losses, err = backup.PredictResetLosses(ctx, scanPage, *restore, fmt.Sprint("shard-", restore.Shard)); err != nil {
+			return losses, err
+		}
+		if err := losses.CheckAccepted(acceptedCode); err != nil {
+			return losses, fmt.Errorf("nothing was changed, because the reset would affect these keys:\n%w", err)
+		}
+		_, err = sendStart(false)
+	}
+	restore.IsDryRun, restore.Generation = false, generation
+	return losses, err
+}
+
+// checkResetResult keeps the shard closed if it lacks more than was accepted. A copy may be lost after the prediction, and
+// an earlier run may have started the reset with another backup.
+func checkResetResult(restore adminapi.ShardRestore, salvage publicapi.Salvage, acceptedLosses backup.ResetLosses, acceptedCode string) error {
+	if version := salvage.SourceVersion; salvage.KeepsRecords && version != nil && wire.Version(*version) < restore.BackupEndVersion {
+		return fmt.Errorf("an earlier run has kept the state at version %d, which may lack writes of this backup: repeat that run's backup and flags", *version)
+	}
+	if losses := backup.ListResetLosses(int(restore.Shard), salvage); !losses.IsWithin(acceptedLosses) {
+		if err := losses.CheckAccepted(acceptedCode); err != nil {
+			return fmt.Errorf("the reset has affected these keys:\n%w", err)
+		}
+	}
+	return nil
 }
 
 func describeShardRestore(totals backup.RestoreTotals) string {

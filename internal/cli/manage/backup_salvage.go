@@ -35,6 +35,8 @@ have an undecided write, and the exit code is then 2. Its restore needs --accept
 		Args:    cobra.MinimumNArgs(1),
 	}
 	fallbackPath := command.Flags().String("fallback", "", "take the unreadable keys from this earlier backup `FILE` of the cluster")
+	var preference backup.Preference
+	command.Flags().Var(&preference, "prefer", backup.PreferenceUsage)
 	survivorLists := command.Flags().StringArray("survivors", nil, "`IDS` of all nodes that still have their disks, such as 0,5-7 (required)")
 	isJSON := addJSONFlag(command)
 	return setRunner(command, func(ctx context.Context, s *session, arguments []string) error {
@@ -52,7 +54,7 @@ have an undecided write, and the exit code is then 2. Its restore needs --accept
 		if err != nil {
 			return err
 		}
-		summary, err := s.salvageBackup(ctx, arguments[0], survivorIDs, backup.Survivors{LostNodes: ids, FallbackPath: *fallbackPath})
+		summary, err := s.salvageBackup(ctx, arguments[0], survivorIDs, backup.Survivors{LostNodes: ids, FallbackPath: *fallbackPath, Preference: preference})
 		if err != nil {
 			return fmt.Errorf("salvage backup: %w", err)
 		}

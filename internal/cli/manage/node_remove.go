@@ -113,13 +113,8 @@ func (s *session) checkLostShards(ctx context.Context, selection adminapi.NodeSe
 	if err := safety.CheckSurvivorsRemain(status, selection); err != nil {
 		return notMetError{err}
 	}
-	// The copies of an available shard are waived while no draining node is reachable, which a partition also causes.
-	if slices.ContainsFunc(status.Shards, func(shard adminapi.ShardStatus) bool {
-		return shard.IsAvailable && slices.Contains(selection.LostShards, shard.Shard)
-	}) {
-		return s.checkWaivedNodes(ctx, selection.IDs)
-	}
-	return nil
+	// A node that only its peers cannot reach may have the last copies, or belong to a majority that still saves writes.
+	return s.checkWaivedNodes(ctx, selection.IDs)
 }
 
 // startDrain repeats its checks if the server refuses the drain, because the cluster may have changed since.

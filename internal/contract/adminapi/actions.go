@@ -179,10 +179,13 @@ type ShardRestore struct {
 	AcceptsDataLoss bool `json:"accept_data_loss,omitempty"`
 	// Time is the importer's clock, which both actions check. FinishRestore expires the write IDs before it.
 	Time wire.Timestamp `json:"time,omitempty"`
-	// BackupVersion is the shard's version counter at the end of the backup. StartRestore keeps no older state.
+	// BackupVersion exceeds the version of each state whose changes the backup has. StartRestore keeps no such state.
 	BackupVersion wire.Version `json:"backup_version,omitempty"`
-	// BackupFinishedAt is compared instead for a backup without version counters.
-	BackupFinishedAt wire.Timestamp `json:"backup_finished_at,omitempty"`
+	// BackupEndVersion is at least the version of each change that the backup has. StartRestore refuses to choose between
+	// the backup and a state from BackupVersion up to it.
+	BackupEndVersion wire.Version `json:"backup_end_version,omitempty"`
+	// IsDryRun makes StartRestore only check. It then returns the Generation zero, unless the shard is reset already.
+	IsDryRun bool `json:"dry_run,omitempty"`
 	// WaivedNodes need not answer StartRestore, which then discards any newer state that they have.
 	WaivedNodes []wire.NodeID `json:"without_nodes,omitempty"`
 }

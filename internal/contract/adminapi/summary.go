@@ -74,7 +74,7 @@ func (selection NodeSelection) String() string {
 }
 
 func (restore ShardRestore) String() string {
-	return fmt.Sprintf("shard=%d generation=%d", restore.Shard, restore.Generation)
+	return fmt.Sprintf("shard=%d generation=%d dry_run=%t", restore.Shard, restore.Generation, restore.IsDryRun)
 }
 
 func (request MaintenanceRequest) String() string {

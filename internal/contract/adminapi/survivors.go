@@ -27,9 +27,18 @@ type SurvivorScan struct {
 	Start  []byte       `json:"start_base64"`
 	// LostNodes are not asked. The request is refused if another node of the roster does not answer.
 	LostNodes []wire.NodeID `json:"lost_nodes"`
-	// BackupVersion and BackupFinishedAt are those of ShardRestore.
-	BackupVersion    wire.Version   `json:"backup_version,string"`
-	BackupFinishedAt wire.Timestamp `json:"backup_finished_at"`
+	// IsForReset selects the state as StartRestore does, whose WaivedNodes are LostNodes.
+	IsForReset bool `json:"for_reset,omitempty"`
+	// BackupVersion and BackupEndVersion are those of ShardRestore.
+	BackupVersion    wire.Version `json:"backup_version,string"`
+	BackupEndVersion wire.Version `json:"backup_end_version,string,omitempty"`
+}
+
+// UndecidedWrite is a write in a survivor's log that no survivor knows to be committed.
+type UndecidedWrite struct {
+	Key        []byte `json:"key_base64"`
+	Value      []byte `json:"value_base64"`
+	IsDeletion bool   `json:"deleted,omitempty"`
 }
 
 // SurvivorPage answers a SurvivorScan. Its values may be stale.
@@ -43,6 +52,8 @@ type SurvivorPage struct {
 	KnownKeys  [][]byte             `json:"known_keys_base64,omitempty"`
 	// UndecidedRanges covers the keys with a later change that no node knows to be committed.
 	UndecidedRanges []publicapi.KeyRange `json:"undecided_ranges,omitempty"`
+	// UndecidedWrites has the readable ones of this page's keys, in log order.
+	UndecidedWrites []UndecidedWrite `json:"undecided_writes,omitempty"`
 	// Version is the state's counter. It is zero if no state is as new as the backup and the last restore that replaced all keys.
 	Version    wire.Version    `json:"version,string"`
 	Generation wire.Generation `json:"generation"`

@@ -43,6 +43,8 @@ type Salvage struct {
 	LostRanges     []KeyRange `json:"lost_ranges,omitempty"`
 	// UndecidedRanges covers the keys that the discarded entries would have changed.
 	UndecidedRanges []KeyRange `json:"undecided_ranges,omitempty"`
+	// SourceVersion is the version of the state that a reset has kept, or zero. Earlier releases omit it.
+	SourceVersion *uint64 `json:"source_version,string,omitempty"`
 }
 
 // SalvageResponse is the body of a successful GET or POST /v1/shards/salvage.

@@ -130,10 +130,13 @@ type ResetRequest struct {
 	MinGeneration wire.Generation
 	// TokenHash names a token with the admin role.
 	TokenHash wire.Digest
-	// BackupVersion is the shard's version counter at the end of the backup. An older state is not kept.
+	// BackupVersion exceeds the version of each state whose changes the backup has. Such a state is not kept.
 	BackupVersion wire.Version
-	// BackupFinishedAt, unless zero, is compared instead if BackupVersion is zero.
-	BackupFinishedAt wire.Timestamp
+	// BackupEndVersion is at least the version of each change that the backup has. A state from BackupVersion up to it
+	// gives ErrBackupOrderUnknown.
+	BackupEndVersion wire.Version
+	// IsDryRun runs every check, and changes nothing. The generation is then zero.
+	IsDryRun bool
 	// WaivedNodes may be silent, which discards any newer state on them. Any other silent node gives a SilentSurvivorsError.
 	WaivedNodes []wire.NodeID
 }

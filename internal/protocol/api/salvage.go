@@ -22,8 +22,8 @@ func (e *SilentSurvivorsError) Error() string {
 // Unwrap returns ErrSurvivorsSilent.
 func (e *SilentSurvivorsError) Unwrap() error { return ErrSurvivorsSilent }
 
-// ErrBackupOrderUnknown refuses a reset or a survivor scan that could prefer an older backup to a newer state.
-var ErrBackupOrderUnknown = errors.New("the backup has no shard_versions, and the survivors' state may be newer or older than it")
+// ErrBackupOrderUnknown refuses a reset or a survivor scan that would choose between a state and a backup that it cannot order.
+var ErrBackupOrderUnknown = errors.New("the survivors' state and the backup may each have writes that the other lacks")
 
 // ErrResetInProgress refuses a reset while the group of the last one is fetching its state.
 var ErrResetInProgress = fmt.Errorf("%w, and is starting after a reset", ErrMembersRemain)
@@ -45,4 +45,6 @@ type SalvageResult struct {
 	Salvage wire.Salvage
 	// UndecidedRanges is that of the reset's source, in the last step.
 	UndecidedRanges []wire.KeyRange
+	// SourceVersion is the version of that source, or zero if the reset has none.
+	SourceVersion wire.Version
 }

@@ -10,12 +10,19 @@ type SurvivorScanRequest struct {
 	Start  string
 	// LostNodes are not asked. Every other node of the roster must answer.
 	LostNodes []wire.NodeID
-	// BackupVersion and BackupFinishedAt are those of ResetRequest.
-	BackupVersion    wire.Version
-	BackupFinishedAt wire.Timestamp
+	// IsForReset selects the state as a reset does, whose WaivedNodes are LostNodes.
+	IsForReset bool
+	// BackupVersion and BackupEndVersion are those of ResetRequest.
+	BackupVersion, BackupEndVersion wire.Version
 }
 
-// SurvivorScanResult is one step of a scan. Only Entries has values, and no field has placement.
+// UndecidedWrite is a write in a survivor's log that no survivor knows to be committed.
+type UndecidedWrite struct {
+	ImportEntry
+	IsDeletion bool
+}
+
+// SurvivorScanResult is one step of a scan. Only Entries and UndecidedWrites have values, and no field has placement.
 type SurvivorScanResult struct {
 	Entries []ImportEntry
 	// NextStart is empty in the last step.
@@ -25,6 +32,8 @@ type SurvivorScanResult struct {
 	KnownKeys  []string
 	// UndecidedRanges is that of wire.ResetSource, in the last step.
 	UndecidedRanges []wire.KeyRange
+	// UndecidedWrites has the readable ones of this step's keys, in log order.
+	UndecidedWrites []UndecidedWrite
 	// Version is the state's counter. It is zero if no state is as new as the backup and the last restore that replaced all keys.
 	Version wire.Version
 	// Generation is at least that of the catalog and of the state.

@@ -80,7 +80,7 @@ func (m *Maintainer) readSurvivorValues(view *wire.View, records []wire.Record, 
 	}
 	rpc.RunParallel(len(records), importParallelism, func(position int, done func(error)) {
 		record := &records[position]
-		addValue := func(value []byte, isLost bool, err error) {
+		m.readSurvivorValue(record, request, func(value []byte, isLost bool, err error) {
 			if isLost {
 				page.LostRanges, page.LostObjects = append(page.LostRanges, wire.NewSingleKeyRange(record.Key)), append(page.LostObjects, *record.Value)
 			} else {
@@ -88,11 +88,45 @@ func (m *Maintainer) readSurvivorValues(view *wire.View, records []wire.Record, 
 				addKnownKey(record.Key)
 			}
 			done(err)
-		}
-		if record.Value == nil {
-			addValue(record.Inline, false, nil)
-		} else {
-			m.objects.GetUnlessLost(m.newOperation(view.Shard), excludeHolders(*record.Value, request.LostNodes), addValue)
-		}
+		})
 	}, func(err error) { done(page, err) })
+}
+
+// maxUndecidedBytes bounds the values of ReadUndecidedWrites.
+const maxUndecidedBytes = 16 << 20
+
+// ReadUndecidedWrites returns the writes of the records within keys, in their order. It omits those whose value is lost.
+func (m *Maintainer) ReadUndecidedWrites(records []wire.Record, keys wire.KeyRange, request api.SurvivorScanRequest, done func([]api.UndecidedWrite, error)) {
+	byteCount := 0
+	records = slices.DeleteFunc(slices.Clone(records), func(record wire.Record) bool {
+		if !keys.ContainsKey(record.Key) {
+			return true
+		}
+		byteCount += record.GetValueSize()
+		return byteCount > maxUndecidedBytes
+	})
+	writes := make([]api.UndecidedWrite, len(records))
+	rpc.RunParallel(len(records), importParallelism, func(position int, done func(error)) {
+		record := &records[position]
+		m.readSurvivorValue(record, request, func(value []byte, isLost bool, err error) {
+			if !isLost {
+				writes[position] = api.UndecidedWrite{ImportEntry: api.ImportEntry{Key: record.Key, Value: value}, IsDeletion: record.IsTombstone}
+			}
+			done(err)
+		})
+	}, func(err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			done(slices.DeleteFunc(writes, func(write api.UndecidedWrite) bool { return write.Key == "" }), nil)
+		}
+	})
+}
+
+func (m *Maintainer) readSurvivorValue(record *wire.Record, request api.SurvivorScanRequest, done func(value []byte, isLost bool, err error)) {
+	if record.Value == nil {
+		done(record.Inline, false, nil)
+	} else {
+		m.objects.GetUnlessLost(m.newOperation(request.Shard), excludeHolders(*record.Value, request.LostNodes), done)
+	}
 }

@@ -84,7 +84,7 @@ func (r *Resetter) prepareReset(request api.ResetRequest, done func(wire.Generat
 				switch {
 				case errors.Is(err, errLaterGroup):
 					r.prepareReset(request, done)
-				case err != nil:
+				case err != nil || request.IsDryRun:
 					done(0, err)
 				default:
 					r.commitReset(request, version, source, done)

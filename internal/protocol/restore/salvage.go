@@ -44,7 +44,9 @@ func (s *Salvager) SalvagePage(request api.SalvageRequest, done func(api.Salvage
 			return
 		}
 		s.coordinator.RefreshCatalog(func(err error) {
-			result.UndecidedRanges = getUndecidedRanges(s.directory.Catalog, request.Shard)
+			if reset := s.directory.Catalog.FindReset(request.Shard); reset != nil && reset.Source != nil {
+				result.UndecidedRanges, result.SourceVersion = reset.Source.UndecidedRanges, reset.Source.Version
+			}
 			done(result, err)
 		})
 	})
@@ -88,13 +90,12 @@ func (step *survivorScanStep) readState(state *survivorState, err error) {
 		step.done(api.SurvivorScanResult{}, err)
 		return
 	}
-	restore, backup := s.directory.Catalog.Restore, api.ResetRequest{BackupVersion: request.BackupVersion, BackupFinishedAt: request.BackupFinishedAt}
+	restore := s.directory.Catalog.Restore
 	if state == nil || isSuperseded(state.Source, request.BackupVersion, s.directory.Catalog) {
 		step.returnResult(api.SurvivorScanResult{LostRanges: []wire.KeyRange{{Start: request.Start}}})
 		return
 	}
-	// Without a BackupVersion, the comparison of times can prove only that the state is newer.
-	if isOlderThanBackup(state.Source, backup) {
+	if state.Source.Version < request.BackupEndVersion {
 		step.done(api.SurvivorScanResult{}, api.ErrBackupOrderUnknown)
 		return
 	}
@@ -119,7 +120,14 @@ func (step *survivorScanStep) readState(state *survivorState, err error) {
 		keepsRecords := view.Salvage != nil && view.Salvage.KeepsRecords
 		page.LacksRestoredKeys = view.IsRestoring && !keepsRecords || state.Source.PrecedesRestore(restore.ImportedGeneration)
 		page.IsDiverged = s.store.IsClosedByDivergence(state.State)
-		step.returnResult(page.SurvivorScanResult)
+		keys := wire.KeyRange{Start: request.Start, End: page.NextStart}
+		s.maintainer.ReadUndecidedWrites(state.undecidedRecords, keys, request, func(writes []api.UndecidedWrite, err error) {
+			if page.UndecidedWrites = writes; err != nil {
+				step.done(api.SurvivorScanResult{}, err)
+			} else {
+				step.returnResult(page.SurvivorScanResult)
+			}
+		})
 	})
 }
 

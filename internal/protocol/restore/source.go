@@ -3,16 +3,12 @@ package restore
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
-
-// maxBackupClockLag is how far the clock that set ResetRequest.BackupFinishedAt may be behind the cluster's.
-const maxBackupClockLag = 5 * time.Minute
 
 // maxUndecidedKeyBytes bounds ResetSource.UndecidedRanges, which every node receives with the descriptor.
 const maxUndecidedKeyBytes = 32 << 10
@@ -25,12 +21,9 @@ func isAwaitingSource(descriptor *wire.Descriptor) bool {
 	return descriptor.Source != nil && !descriptor.IsEstablished
 }
 
-// isOlderThanBackup reports that source may lack a write that the backup has.
-func isOlderThanBackup(source *wire.ResetSource, request api.ResetRequest) bool {
-	if request.BackupVersion == 0 && request.BackupFinishedAt != 0 {
-		return source.DrawnAt < request.BackupFinishedAt.Add(maxBackupClockLag)
-	}
-	return source.Version < request.BackupVersion
+// selectAwaitedNodes returns the silentNodes without whose states a reset must not start.
+func selectAwaitedNodes(catalog *directory.Catalog, silentNodes, waivedNodes []wire.NodeID) []wire.NodeID {
+	return slices.DeleteFunc(silentNodes, func(node wire.NodeID) bool { return slices.Contains(waivedNodes, node) || !catalog.HasJoined(node) })
 }
 
 // getUndecidedRanges returns those of the last reset of shard.
@@ -67,22 +60,20 @@ func hasReachedSeal(successor *wire.Descriptor, newest *wire.ResetSource) bool {
 	return isSealedPredecessor || newest.Group == successor.Group
 }
 
-// isSuperseded reports that source, which may be nil, precedes the backup at backupVersion or a restore that replaced
+// isSuperseded reports that source, which may be nil, precedes backupVersion or a restore that replaced
 // all keys. Keeping its records would undo those.
 func isSuperseded(source *wire.ResetSource, backupVersion wire.Version, catalog *directory.Catalog) bool {
 	return source == nil || source.Version < backupVersion || source.PrecedesRestore(catalog.Restore.ReplacedGeneration)
 }
 
-// findSource passes done the state that a reset keeps, or nil if none is as new as the backup and the last restore
-// that replaced all keys.
+// findSource passes done the state that a reset keeps, or nil if the backup or the last restore that replaced all keys
+// supersedes every state.
 func (r *Resetter) findSource(request api.ResetRequest, done func(*wire.ResetSource, error)) {
 	lost := r.directory.GetDescriptor(request.Shard)
 	r.store.FindSurvivors(request.Shard, nil, func(survivors tstore.Survivors) {
 		source, hasMajority := survivors.Source, r.hasMajorityInRoster(lost.GetNodes())
 		isInstallingSource := source != nil && isAwaitingSource(lost) && canInstallState(lost, source)
-		awaitedNodes := slices.DeleteFunc(survivors.SilentNodes, func(node wire.NodeID) bool {
-			return slices.Contains(request.WaivedNodes, node) || !r.directory.Catalog.HasJoined(node)
-		})
+		awaitedNodes := selectAwaitedNodes(r.directory.Catalog, survivors.SilentNodes, request.WaivedNodes)
 		switch {
 		case r.directory.GetDescriptor(request.Shard).Group != lost.Group:
 			done(nil, errLaterGroup)
@@ -96,8 +87,7 @@ func (r *Resetter) findSource(request api.ResetRequest, done func(*wire.ResetSou
 			done(nil, &api.SilentSurvivorsError{Nodes: awaitedNodes})
 		case isSuperseded(source, request.BackupVersion, r.directory.Catalog):
 			done(nil, nil)
-		// Without a BackupVersion, the comparison of times can prove only that the state is newer.
-		case isOlderThanBackup(source, request):
+		case source.Version < request.BackupEndVersion:
 			done(nil, api.ErrBackupOrderUnknown)
 		default:
 			source.IsOutdated = source.PrecedesRestore(r.directory.Catalog.Restore.ImportedGeneration)

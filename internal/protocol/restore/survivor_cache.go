@@ -24,8 +24,9 @@ type survivorState struct {
 	*index.State
 	Source *wire.ResetSource
 
-	scanID uint64
-	usedAt time.Duration
+	undecidedRecords []wire.Record
+	scanID           uint64
+	usedAt           time.Duration
 }
 
 // survivorCache holds the state of each scan in progress, so that its pages come from one copy.
@@ -74,14 +75,21 @@ func (c *survivorCache) evictIdleStates() {
 
 // fetchState passes done nil if no node has a state.
 func (c *survivorCache) fetchState(request api.SurvivorScanRequest, done func(*survivorState, error)) {
-	c.store.FindSurvivors(request.Shard, request.LostNodes, func(survivors tstore.Survivors) {
+	excludedNodes := request.LostNodes
+	if request.IsForReset {
+		excludedNodes = nil
+	}
+	c.store.FindSurvivors(request.Shard, excludedNodes, func(survivors tstore.Survivors) {
 		source := survivors.Source
+		if request.IsForReset {
+			survivors.SilentNodes = selectAwaitedNodes(c.directory.Catalog, survivors.SilentNodes, request.LostNodes)
+		}
 		finishFetch := func(state *index.State) {
 			if state == nil || state.Applied.Index < source.Checkpoint.Position.Index {
 				done(nil, api.ErrUnavailable)
 				return
 			}
-			fetched := &survivorState{State: state, Source: source, scanID: request.ScanID, usedAt: c.endpoint.Clock.Now()}
+			fetched := &survivorState{State: state, Source: source, undecidedRecords: survivors.UndecidedRecords, scanID: request.ScanID, usedAt: c.endpoint.Clock.Now()}
 			c.releaseState(request)
 			c.addState(fetched)
 			done(fetched, nil)

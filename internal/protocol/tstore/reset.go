@@ -12,6 +12,8 @@ import (
 
 const (
 	survivorTimeout = time.Second
+	// maxUndecidedRecordBytes bounds the records in a wire.SurvivorReply, which must arrive within survivorTimeout.
+	maxUndecidedRecordBytes = 256 << 10
 )
 
 // Survivors describes what the nodes of the roster still have of a shard.
@@ -20,6 +22,8 @@ type Survivors struct {
 	Source *wire.ResetSource
 	// SilentNodes did not answer, and may have a newer state.
 	SilentNodes []wire.NodeID
+	// UndecidedRecords has the reported records of Source.UndecidedRanges, in log order.
+	UndecidedRecords []wire.Record
 }
 
 // handleSurvivorRequest applies no entry that is not known to be committed: the lost majority may have replaced
@@ -30,6 +34,10 @@ func (s *Store) handleSurvivorRequest(caller rpc.Caller, request *wire.SurvivorR
 		caller.Refuse(wire.RefusalUnavailable)
 		return
 	}
+	maxRecordBytes := 0
+	if s.endpoint.GetActiveFormat() >= wire.SafetyFormat {
+		maxRecordBytes = maxUndecidedRecordBytes
+	}
 	for _, g := range slices.Clone(s.groups) {
 		hasState := g.address.Shard == shard && g.machine.hasState() && !g.handover.isDeleted
 		if !hasState || g.address.Epoch < reply.Source.Group.Epoch {
@@ -39,7 +47,7 @@ func (s *Store) handleSurvivorRequest(caller rpc.Caller, request *wire.SurvivorR
 			g.machine.applyThrough(request.Committed)
 		}
 		reply.Committed, reply.Last = g.log.applied.Position.GetNewer(g.machine.state.Applied), g.log.last
-		reply.UndecidedChanges = g.machine.listUndecidedChanges()
+		reply.UndecidedChanges = g.machine.listUndecidedChanges(maxRecordBytes)
 		reply.Source = wire.ResetSource{
 			Group: g.address, Checkpoint: g.machine.state.GetCheckpoint(), Nodes: []wire.NodeID{s.endpoint.Self}, Version: g.machine.state.Metadata.Version, Watermark: g.machine.state.Watermark,
 			DrawnAt: g.descriptor.DrawnAt, IsRestoring: g.machine.state.IsRestoring(), RetainsDerivedResults: true,
@@ -72,13 +80,13 @@ func (s *Store) querySurvivors(nodes []wire.NodeID, request *wire.SurvivorReques
 		return hasReplied[index]
 	}
 	query.Done = func() {
-		source, committed := selectResetSource(replies)
+		source, committed, undecided := selectResetSource(replies)
 		// One member may know of a commit whose entries only another has.
 		if source != nil && source.Checkpoint.Position.Index < committed.Index && request.Committed.Index == 0 {
 			s.querySurvivors(nodes, &wire.SurvivorRequest{Group: source.Group, Committed: committed}, done)
 			return
 		}
-		survivors := Survivors{Source: source}
+		survivors := Survivors{Source: source, UndecidedRecords: listUndecidedRecords(undecided)}
 		for index, node := range nodes {
 			if !hasReplied[index] {
 				survivors.SilentNodes = append(survivors.SilentNodes, node)
@@ -89,11 +97,12 @@ func (s *Store) querySurvivors(nodes []wire.NodeID, request *wire.SurvivorReques
 	s.endpoint.StartFanOut(query)
 }
 
-// selectResetSource returns the newest state in replies, or nil, and the newest committed position of its group.
-func selectResetSource(replies []*wire.SurvivorReply) (source *wire.ResetSource, committed wire.Position) {
+// selectResetSource returns the newest state in replies, or nil, the newest committed position of its group, and the
+// changes that may follow the state.
+func selectResetSource(replies []*wire.SurvivorReply) (source *wire.ResetSource, committed wire.Position, undecided []wire.UndecidedChange) {
 	replies = slices.DeleteFunc(replies, func(reply *wire.SurvivorReply) bool { return len(reply.Source.Nodes) == 0 })
 	if len(replies) == 0 {
-		return nil, committed
+		return nil, committed, nil
 	}
 	source = new(slices.MaxFunc(replies, func(first, second *wire.SurvivorReply) int {
 		return cmp.Or(cmp.Compare(first.Source.Group.Epoch, second.Source.Group.Epoch), cmp.Compare(first.Source.Checkpoint.Position.Index, second.Source.Checkpoint.Position.Index))
@@ -105,23 +114,29 @@ func selectResetSource(replies []*wire.SurvivorReply) (source *wire.ResetSource,
 			continue
 		}
 		committed, lastIndex = committed.GetNewer(reply.Committed), max(lastIndex, reply.Last.Index)
-		source.UndecidedRanges = append(source.UndecidedRanges, selectUndecidedRanges(reply.UndecidedChanges, source.Checkpoint.Position)...)
+		for _, change := range reply.UndecidedChanges {
+			if applied := source.Checkpoint.Position; change.Position.Index > applied.Index && change.Position.Term >= applied.Term {
+				source.UndecidedRanges, undecided = append(source.UndecidedRanges, change.Keys), append(undecided, change)
+			}
+		}
 		if reply.Source.Checkpoint == source.Checkpoint {
 			source.Nodes = append(source.Nodes, reply.Source.Nodes...)
 		}
 	}
 	source.UndecidedCount = lastIndex - source.Checkpoint.Position.Index
-	return source, committed
+	return source, committed, undecided
 }
 
-// selectUndecidedRanges omits the changes whose entries precede applied, or cannot follow it.
-func selectUndecidedRanges(changes []wire.UndecidedChange, applied wire.Position) (ranges []wire.KeyRange) {
-	for _, change := range changes {
-		if change.Position.Index > applied.Index && change.Position.Term >= applied.Term {
-			ranges = append(ranges, change.Keys)
-		}
+// listUndecidedRecords returns one record for each position in changes that has one, in log order.
+func listUndecidedRecords(changes []wire.UndecidedChange) (records []wire.Record) {
+	changes = slices.DeleteFunc(changes, func(change wire.UndecidedChange) bool { return change.Record == nil })
+	slices.SortFunc(changes, func(first, second wire.UndecidedChange) int {
+		return cmp.Or(cmp.Compare(first.Position.Term, second.Position.Term), cmp.Compare(first.Position.Index, second.Position.Index))
+	})
+	for _, change := range slices.CompactFunc(changes, func(first, second wire.UndecidedChange) bool { return first.Position == second.Position }) {
+		records = append(records, *change.Record)
 	}
-	return ranges
+	return records
 }
 
 // DrawResetGroup probes a group that can replace the lost one of shard. done receives nil if too few nodes

@@ -153,7 +153,8 @@ func (m *stateMachine) isCaughtUp(reply *wire.BarrierReply) bool {
 }
 
 // listUndecidedChanges returns the keys that the unapplied entries of the log would change. It applies them to a copy of the state.
-func (m *stateMachine) listUndecidedChanges() (changes []wire.UndecidedChange) {
+// The changes include their records up to maxRecordBytes in all.
+func (m *stateMachine) listUndecidedChanges(maxRecordBytes int) (changes []wire.UndecidedChange) {
 	if m.state.Applied.Index >= m.log.last.Index {
 		return nil
 	}
@@ -166,7 +167,11 @@ func (m *stateMachine) listUndecidedChanges() (changes []wire.UndecidedChange) {
 			return append(changes, wire.UndecidedChange{Position: entry.Position})
 		}
 		if effect.Changed != nil {
-			changes = append(changes, wire.UndecidedChange{Position: entry.Position, Keys: *effect.Changed})
+			change := wire.UndecidedChange{Position: entry.Position, Keys: *effect.Changed}
+			if record := state.FindRecent(change.Keys.Start); record != nil && change.Keys == wire.NewSingleKeyRange(record.Key) && record.Msgsize() <= maxRecordBytes {
+				change.Record, maxRecordBytes = new(*record), maxRecordBytes-record.Msgsize()
+			}
+			changes = append(changes, change)
 		}
 	}
 	return changes

@@ -1678,6 +1678,177 @@ func (z *ShardStatus) Msgsize() (s int) {
 	return
 }
 
+// marshal3Fields omits any later fields
+func (z *UndecidedChange) marshal3Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Position.Term)
+	o = msgp.AppendUint64(o, z.Position.Index)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Keys.Start)
+	o = msgp.AppendString(o, z.Keys.End)
+	if z.Record == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Record.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+	}
+	return
+}
+
+// marshal2Fields omits any later fields
+func (z *UndecidedChange) marshal2Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Position.Term)
+	o = msgp.AppendUint64(o, z.Position.Index)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Keys.Start)
+	o = msgp.AppendString(o, z.Keys.End)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *UndecidedChange) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.Record):
+		return z.marshal3Fields(b)
+	default:
+		return z.marshal2Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UndecidedChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.Record)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		for zb0002 > 0 {
+			z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys")
+			return
+		}
+		for zb0003 > 0 {
+			z.Keys.Start, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", "Start")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Keys.End, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", "End")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Record = nil
+		} else {
+			if z.Record == nil {
+				z.Record = new(Record)
+			}
+			bts, err = z.Record.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Record")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *UndecidedChange) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Keys.Start) + msgp.StringPrefixSize + len(z.Keys.End)
+	if z.Record == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Record.Msgsize()
+	}
+	return
+}
+
 // marshal8Fields omits any later fields
 func (z *ViewRequest) marshal8Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())

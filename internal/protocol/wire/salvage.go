@@ -84,4 +84,6 @@ type SurvivorReply struct {
 type UndecidedChange struct {
 	Position Position
 	Keys     KeyRange
+	// Record, unless nil, is what a write would store.
+	Record *Record `format:"8"`
 }

@@ -90,7 +90,7 @@ func (s *Service) resetShard(
 	started, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(wire.Generation, error)) {
 		operations.ResetShard(api.ResetRequest{
 			Shard: request.Shard, MinGeneration: wire.Generation(generation), TokenHash: actor.Hash, WaivedNodes: request.WaivedNodes,
-			BackupVersion: request.BackupVersion, BackupFinishedAt: request.BackupFinishedAt,
+			BackupVersion: request.BackupVersion, BackupEndVersion: request.BackupEndVersion, IsDryRun: request.IsDryRun,
 		}, done)
 	})
 	switch silent, isSilent := errors.AsType[*api.SilentSurvivorsError](err); {
@@ -100,8 +100,7 @@ func (s *Service) resetShard(
 		err = adminapi.ErrRefused.WithDetail("%v; start them with a program that runs the active format, or discard the writes that only they have with --without-nodes %s",
 			err, adminapi.FormatNodeIDs(slices.Concat(request.WaivedNodes, silent.Nodes)))
 	case errors.Is(err, api.ErrBackupOrderUnknown):
-		err = adminapi.ErrRefused.WithDetail(`%v; to keep that state, restore shard %d from an earlier backup, or from a file of "shiftkv backup salvage". `+
-			"Keep this backup, which may have writes that the state lacks", err, request.Shard)
+		err = newBackupOrderError(request.Shard)
 	case errors.Is(err, api.ErrMembersRemain):
 		err = adminapi.ErrRefused.WithDetail(`%v; remove the lost ones of nodes %v with "shiftkv node remove --lost-shard %d --accept-data-loss"`,
 			err, status.Shards[request.Shard].Members, request.Shard)

@@ -40,6 +40,7 @@ func (handler *Handler) salvagePage(query *queryParameters, generation wire.Gene
 	salvage := &publicapi.Salvage{
 		KeepsRecords: result.Salvage.KeepsRecords, LostRanges: publicapi.DescribeKeyRanges(result.Salvage.LostRanges),
 		UndecidedCount: result.Salvage.UndecidedCount, UndecidedRanges: publicapi.DescribeKeyRanges(result.UndecidedRanges),
+		SourceVersion: new(uint64(result.SourceVersion)),
 	}
 	return listener.NewJSONResponse(publicapi.SalvageResponse{NextStart: []byte(result.NextStart), IsComplete: result.IsComplete, Salvage: salvage})
 }
