@@ -80,8 +80,8 @@ func TestLostShardIsRestoredAlone(t *testing.T) {
 	}
 	start("delete k%d", changedIndex).requireExit(t, 0, "")
 	expected := strings.Replace(input.String(), fmt.Sprintf(`{"key":"k%d","value":"%0200d"}`+"\n", changedIndex, changedIndex), "", 1)
-	// The entry of this second command tells a majority that the deletion is committed.
-	start("delete k%d", changedIndex).requireExit(t, 0, "")
+	// The entry of this second command tells a majority that the deletion is committed. It changes no key, so none is undecided.
+	start("delete k%d --if-version 1", changedIndex).requireExit(t, 4, "")
 	for _, id := range lost {
 		requireNoError(t, syscall.Kill(cluster.Nodes[id].PID, syscall.SIGKILL))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
 func (s resetScript) updateCatalog(update api.CatalogUpdate) {
@@ -53,7 +54,10 @@ func (f *fixture) separateNodes(nodes []wire.NodeID) {
 
 // startDisjointGroups returns 16 nodes, and those in neither group. s.via is a member of the system shard.
 func startDisjointGroups(t *testing.T, seed uint64) (s resetScript, others []wire.NodeID) {
-	config := newConfig()
+	return startDisjointGroupsWithConfig(t, seed, newConfig())
+}
+
+func startDisjointGroupsWithConfig(t *testing.T, seed uint64, config sim.Config) (s resetScript, others []wire.NodeID) {
 	config.Seed, config.NodeCount = seed, 16
 	f := startFixture(t, config)
 	for ; ; f.rotate(1) {

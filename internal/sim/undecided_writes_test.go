@@ -10,10 +10,11 @@ import (
 func TestScanBeforeAResetReturnsTheUndecidedValues(t *testing.T) {
 	s, others := startDisjointGroups(t, 1)
 	s.saveValue("decided", []byte("d"))
+	members := s.getMembers()
 	s.updateCatalog(api.CatalogUpdate{DeleteNodes: s.loseMembersAfterCommit()})
 	s.Crash(others[0])
 	// As in a reset, a waived node need not answer, and the state of one that answers counts.
-	waived := slices.Sorted(slices.Values(append(s.getMembers(), others[0])))
+	waived := slices.Sorted(slices.Values(append(members, others[0])))
 	result, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.SurvivorScanResult, error)) {
 		operations.ScanSurvivors(api.SurvivorScanRequest{ScanID: 1, Shard: dataShard, LostNodes: waived, IsForReset: true}, done)
 	})

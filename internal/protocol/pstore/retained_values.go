@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	// The queue's wire.QueueBounds have the key retainedBoundsKey, and each wire.RetainedValues follows retainedDiskPrefix.
-	retainedBoundsKey  = "retained-bounds"
-	retainedDiskPrefix = "retained/"
+	// survivorRetentionDivisor makes the least retention for survivors 2 minutes at the default retention of the change feed.
+	survivorRetentionDivisor = 30
 	// A batch is written once it has maxRetainedBatchCount values, or at the next of the ticks that also release batches.
 	maxRetainedBatchCount = 512
 	retentionTickInterval = time.Second
@@ -21,14 +20,17 @@ const (
 	maxCommitDelay = 5 * time.Minute
 )
 
-// retentionQueue delays the deletion of superseded values by the retention of the change feed, whose segments refer to
-// values instead of copying them. An hour of references does not fit in memory, so the queue is on the disk of the node
+// retentionQueue delays the deletion of superseded objects by a part of the retention of the change feed. An hour of references does not fit in memory, so the queue is on the disk of the node
 // that would have deleted them. That costs one record for a batch, and no message. The watermark collects the values of
 // a queue that is lost.
 type retentionQueue struct {
-	store      *Store
-	isDisabled bool
-	bounds     wire.QueueBounds
+	store *Store
+	// The wire.QueueBounds have the key boundsKey, and each wire.RetainedValues follows diskPrefix.
+	boundsKey, diskPrefix string
+	// awaitsRotation queues a due object again unless its shard has established a later group, which a lost shard never does.
+	awaitsRotation   bool
+	retentionDivisor time.Duration
+	bounds           wire.QueueBounds
 	// filling is the batch after bounds.End. head, unless nil, is the batch at bounds.Head.
 	filling                    []wire.ShardReference
 	head                       *wire.RetainedValues
@@ -37,27 +39,59 @@ type retentionQueue struct {
 	measuredAt wire.Timestamp
 }
 
-// DeleteSuperseded is DeleteLater for objects that a state has referred to. It keeps those that the change feed may need.
-func (s *Store) DeleteSuperseded(shard wire.ShardID, references ...*wire.Reference) {
-	retention := s.directory.Catalog.Settings.GetFeedRetention()
-	for _, reference := range references {
-		mayBeInFeed := reference.Seed.IsFeedValue() && !s.endpoint.HasPassed(reference.PlacedAt.Add(retention+maxCommitDelay))
-		if mayBeInFeed && !s.retained.isDisabled && !s.IsSpaceShort() {
-			s.retained.addValue(wire.ShardReference{Shard: shard, Object: *reference})
-		} else {
-			s.DeleteLater(shard, reference)
-		}
+// retentionQueues holds the superseded objects that may still be read.
+type retentionQueues struct {
+	isDisabled bool
+	// feed has the values to which the segments of the change feed refer.
+	feed retentionQueue
+	// survivors has all others. The state of a member that was cut off refers to them, and a reset may start from it.
+	survivors retentionQueue
+}
+
+func newRetentionQueues(s *Store, isDisabled bool) retentionQueues {
+	return retentionQueues{
+		isDisabled: isDisabled,
+		feed:       retentionQueue{store: s, boundsKey: "retained-bounds", diskPrefix: "retained/", retentionDivisor: 1},
+		survivors:  retentionQueue{store: s, boundsKey: "retained-survivor-bounds", diskPrefix: "retained/survivor/", retentionDivisor: survivorRetentionDivisor, awaitsRotation: true},
 	}
 }
 
-// LoadRetainedValues resumes the queue of an earlier process. It is for start-up only.
-func (s *Store) LoadRetainedValues() error {
-	defer s.retained.scheduleTick()
-	return s.endpoint.Disk.Scan([]byte(retainedBoundsKey), func(_, value []byte) error { return wire.DecodeDiskRecord(value, &s.retained.bounds) })
+func (queues *retentionQueues) releaseBatches() {
+	queues.survivors.releaseBatches()
+	queues.feed.releaseBatches()
 }
 
-func getRetainedKey(number uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte(retainedDiskPrefix), number)
+// DeleteSuperseded is DeleteLater for objects that a state has referred to, but retains them unless space is short.
+func (s *Store) DeleteSuperseded(shard wire.ShardID, references ...*wire.Reference) {
+	if s.retained.isDisabled || s.IsSpaceShort() {
+		s.DeleteLater(shard, references...)
+		return
+	}
+	for _, reference := range references {
+		queue := &s.retained.survivors
+		if reference.Seed.IsFeedValue() && !s.endpoint.HasPassed(reference.PlacedAt.Add(s.retained.feed.getRetention()+maxCommitDelay)) {
+			queue = &s.retained.feed
+		}
+		queue.addValue(wire.ShardReference{Shard: shard, Object: *reference})
+	}
+}
+
+// LoadRetainedValues resumes the queues of an earlier process. It is for start-up only.
+func (s *Store) LoadRetainedValues() error {
+	return errors.Join(s.retained.feed.loadBounds(), s.retained.survivors.loadBounds())
+}
+
+func (q *retentionQueue) loadBounds() error {
+	defer q.scheduleTick()
+	return q.store.endpoint.Disk.Scan([]byte(q.boundsKey), func(_, value []byte) error { return wire.DecodeDiskRecord(value, &q.bounds) })
+}
+
+func (q *retentionQueue) getKey(number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(q.diskPrefix), number)
+}
+
+func (q *retentionQueue) getRetention() time.Duration {
+	return q.store.directory.Catalog.Settings.GetFeedRetention() / q.retentionDivisor
 }
 
 func (q *retentionQueue) addValue(value wire.ShardReference) {
@@ -77,7 +111,7 @@ func (q *retentionQueue) writeBatch() {
 	}
 	q.filling = nil
 	q.bounds.End++
-	q.writeWithBounds(env.Mutation{Key: getRetainedKey(q.bounds.End - 1), Value: wire.EncodeDiskRecord(batch)})
+	q.writeWithBounds(env.Mutation{Key: q.getKey(q.bounds.End - 1), Value: wire.EncodeDiskRecord(batch)})
 }
 
 func (q *retentionQueue) writeWithBounds(mutation env.Mutation) {
@@ -87,7 +121,7 @@ func (q *retentionQueue) writeWithBounds(mutation env.Mutation) {
 	if disk.IsNearlyFull() {
 		onDurable = func() {}
 	}
-	disk.Write([]env.Mutation{mutation, {Key: []byte(retainedBoundsKey), Value: wire.EncodeDiskRecord(&q.bounds)}}, onDurable)
+	disk.Write([]env.Mutation{mutation, {Key: []byte(q.boundsKey), Value: wire.EncodeDiskRecord(&q.bounds)}}, onDurable)
 }
 
 func (q *retentionQueue) scheduleTick() {
@@ -95,7 +129,7 @@ func (q *retentionQueue) scheduleTick() {
 		return
 	}
 	q.isTickScheduled = true
-	q.store.endpoint.Clock.RunAfter(min(retentionTickInterval, q.store.directory.Catalog.Settings.GetFeedRetention()), func() {
+	q.store.endpoint.Clock.RunAfter(min(retentionTickInterval, q.getRetention()), func() {
 		q.isTickScheduled = false
 		q.releaseBatches()
 		q.scheduleTick()
@@ -113,28 +147,44 @@ func (q *retentionQueue) releaseBatches() {
 	case q.head == nil:
 		q.readHead(false)
 	case q.isDue(q.head) && s.collector.fillingCount < maxQueuedDeletions*3/4:
-		for index := range q.head.Values {
-			s.DeleteLater(q.head.Values[index].Shard, &q.head.Values[index].Object)
-		}
+		batch := q.head
 		q.head = nil
 		q.bounds.Head++
-		q.writeWithBounds(env.Mutation{Kind: env.MutationDelete, Key: getRetainedKey(q.bounds.Head - 1)})
+		q.releaseValues(batch)
+		q.writeWithBounds(env.Mutation{Kind: env.MutationDelete, Key: q.getKey(q.bounds.Head - 1)})
 		q.releaseBatches()
+	}
+}
+
+func (q *retentionQueue) releaseValues(batch *wire.RetainedValues) {
+	s, supersededAt := q.store, cmp.Or(batch.SupersededAt, q.measuredAt)
+	mayDeleteAll := !q.awaitsRotation || s.IsSpaceShort()
+	for _, value := range batch.Values {
+		group, reset := s.directory.GetDescriptor(value.Shard), s.directory.Catalog.FindReset(value.Shard)
+		switch {
+		case mayDeleteAll:
+			s.DeleteLater(value.Shard, &value.Object)
+		case reset != nil && reset.DrawnAt >= supersededAt:
+			// The reset's source may refer to the object, so only the watermark collects it.
+		case group.IsEstablished && !group.IsReset() && group.DrawnAt > supersededAt:
+			s.DeleteLater(value.Shard, &value.Object)
+		default:
+			q.addValue(value)
+		}
 	}
 }
 
 func (q *retentionQueue) isDue(batch *wire.RetainedValues) bool {
 	s := q.store
-	retention := s.directory.Catalog.Settings.GetFeedRetention()
 	supersededAt := cmp.Or(batch.SupersededAt, q.measuredAt)
-	return len(batch.Values) == 0 || s.IsSpaceShort() || q.measuredAt != 0 && supersededAt.IsOutsideRetention(s.endpoint.GetTimestamp(), retention)
+	return len(batch.Values) == 0 || s.IsSpaceShort() || q.measuredAt != 0 && supersededAt.IsOutsideRetention(s.endpoint.GetTimestamp(), q.getRetention())
 }
 
 // readHead repeats a read that finds nothing after a sync, because a read need not reflect a write that is not durable.
 func (q *retentionQueue) readHead(isSynced bool) {
 	disk := q.store.endpoint.Disk
 	q.isReading = true
-	disk.Read(getRetainedKey(q.bounds.Head), func(data []byte, err error) {
+	disk.Read(q.getKey(q.bounds.Head), func(data []byte, err error) {
 		isMissing := errors.Is(err, env.ErrNotFound)
 		if isMissing && !isSynced {
 			disk.Write(nil, func() { q.readHead(true) })

@@ -40,7 +40,7 @@ type Store struct {
 	unsyncedCopies map[wire.ObjectID]*unsyncedCopy
 	putLatency     hedging.Latency
 	collector      collector
-	retained       retentionQueue
+	retained       retentionQueues
 	space          spaceMonitor
 	// shards is indexed by shard.
 	shards          []shardState
@@ -76,7 +76,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 			delay: config.DeletionDelay, watermarks: make([]wire.Epoch, shards.GetShardCount()+1), unconfirmed: map[wire.NodeID][]wire.Deletion{},
 		},
 	}
-	s.retained = retentionQueue{store: s, isDisabled: config.SkipsValueRetention}
+	s.retained = newRetentionQueues(s, config.SkipsValueRetention)
 	s.space = spaceMonitor{endpoint: endpoint, directory: shards, onShortage: s.retained.releaseBatches}
 	rpc.Handle(endpoint, s.space.handleRequest)
 	rpc.Handle(endpoint, s.handlePut)
