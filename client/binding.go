@@ -84,6 +84,12 @@ func (binding *clusterBinding) mayPredecessorHaveWrite(writeIDTime wire.Timestam
 	return false
 }
 
+// hasMovedSince reports whether the client has left a cluster at or after writeIDTime.
+func (binding *clusterBinding) hasMovedSince(writeIDTime wire.Timestamp) bool {
+	current := binding.current.Load()
+	return current != nil && current.previous != nil && writeIDTime <= current.adoptedAt
+}
+
 // getBulkID returns the cluster for which bulk requests are meant, or "" before the first answer to one.
 func (binding *clusterBinding) getBulkID() (string, error) {
 	switch id := binding.bulkID.Load(); {

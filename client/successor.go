@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -81,11 +82,26 @@ func (list *EndpointList) Succeeds(clusterID string) bool {
 
 // checkFailure makes a failed write unknown if a predecessor may have saved it. The successor's answer says nothing about that.
 func (client *Client) checkFailure(result WriteResult, err error) (WriteResult, error) {
-	if result.Outcome != OutcomeFailed {
+	if result.Outcome != OutcomeFailed && !errors.Is(err, publicapi.ErrWriteIDExpired) {
 		return result, err
 	}
 	if id, parseErr := publicapi.ParseWriteID(result.WriteID); parseErr == nil && client.cluster.mayPredecessorHaveWrite(wire.WriteID(id).GetTimestamp()) {
 		return WriteResult{Outcome: OutcomeUnknown, WriteID: result.WriteID}, ErrClusterChanged
+	}
+	return result, err
+}
+
+// writeAndCheckFailure has the successor confirm a conflict of a write from before the move. A 421 describes only a
+// proxy's last transmission, so the predecessor may have saved an earlier one, unless it was retired by then.
+func (client *Client) writeAndCheckFailure(ctx context.Context, key string, request *request, options []WriteOption) (WriteResult, error) {
+	result, err := client.checkFailure(client.write(ctx, key, request, options))
+	if result.Outcome != OutcomeFailed || !errors.Is(err, ErrConflict) {
+		return result, err
+	}
+	if id, parseErr := publicapi.ParseWriteID(result.WriteID); parseErr == nil && client.cluster.hasMovedSince(wire.WriteID(id).GetTimestamp()) {
+		if resolved, _ := client.Resolve(ctx, key, result.WriteID); resolved.Outcome != OutcomeFailed {
+			return WriteResult{Outcome: OutcomeUnknown, WriteID: result.WriteID}, ErrClusterChanged
+		}
 	}
 	return result, err
 }

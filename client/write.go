@@ -77,12 +77,12 @@ func NewWriteID() string { return publicapi.NewWriteID().String() }
 // deadline in ctx, the timeout is 15 s.
 func (client *Client) Put(ctx context.Context, key string, value []byte, options ...WriteOption) (WriteResult, error) {
 	// A losing attempt may still be sending the body after Put has returned.
-	return client.checkFailure(client.write(ctx, key, &request{method: http.MethodPut, body: bytes.Clone(value)}, options))
+	return client.writeAndCheckFailure(ctx, key, &request{method: http.MethodPut, body: bytes.Clone(value)}, options)
 }
 
 // Delete removes key, and succeeds also if it is absent. Its results are those of Put.
 func (client *Client) Delete(ctx context.Context, key string, options ...WriteOption) (WriteResult, error) {
-	return client.checkFailure(client.write(ctx, key, &request{method: http.MethodDelete}, options))
+	return client.writeAndCheckFailure(ctx, key, &request{method: http.MethodDelete}, options)
 }
 
 // Resolve settles an earlier write of key. If that write has not taken effect yet, it never will. The

@@ -48,6 +48,7 @@ func TestRetirementRefusesASuccessorThatLacksChanges(t *testing.T) {
 	old.startCommand(old.token, "cluster retire "+successor.succeed(old)).requireExit(t, 1, "keys have changed")
 
 	// This restore keeps a key that the old cluster lacks.
+	successor.runCommand("cluster succeed --predecessor unreachable " + old.getClusterID())
 	requirePut(t, successor.getURL(0), successor.token, "withdrawn", "v")
 	old.runDataCommand("backup create " + backup)
 	successor.runDataCommand("backup restore --overwrite " + backup)
@@ -128,6 +129,7 @@ func TestNodeThatMissedTheRetirementServesNoKey(t *testing.T) {
 	pausedProcess := old.nodes[pausedSlot].command.Process
 	requireNoError(t, pausedProcess.Signal(syscall.SIGSTOP))
 	old.runCommand("cluster retire " + listPath)
+	successor.runCommand("cluster succeed --predecessor retired " + old.getClusterID())
 	successor.runDataCommand("delete " + key)
 
 	bodyReaders := map[string]func() string{}

@@ -186,7 +186,7 @@ func TestClientsNeverGoBackWhileAllClustersRun(t *testing.T) {
 	}
 
 	third := second.startRestoredCluster()
-	third.succeed(second)
+	third.runCommand("cluster succeed --predecessor unreachable " + second.getClusterID())
 	requirePut(t, third.getURL(0), third.token, "name", "third")
 	requireClientValue(t, newListClient(t, first.formatList(third), client.Config{}), "name", "third")
 	first.runDataCommand("backup restore --overwrite " + second.getPath("cluster.backup"))

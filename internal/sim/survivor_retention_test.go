@@ -19,6 +19,7 @@ func TestResetKeepsThePageOfASurvivorThatMissedItsRewrite(t *testing.T) {
 	s.RunFor(30 * time.Second)
 	s.Crash(excludeNodes(members, survivor)...)
 	s.removeRules(stopped)
+	s.SetLayoutFrozen(false)
 	s.RunFor(10 * time.Minute)
 	generation := s.removeNodesAndReset(excludeNodes(members, survivor))
 	s.RunFor(5 * time.Minute)

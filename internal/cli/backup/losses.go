@@ -38,19 +38,21 @@ type Loss struct {
 
 // The values of Loss.Cause.
 const (
-	causeNoState   = "no_state"
-	causeNoCopy    = "no_copy"
-	causeUndecided = "undecided"
-	causeRestoring = "restoring"
-	causeDiverged  = "diverged"
+	causeNoState      = "no_state"
+	causeNoCopy       = "no_copy"
+	causeUndecided    = "undecided"
+	causeRestoring    = "restoring"
+	causeDiverged     = "diverged"
+	causeEarlierGroup = "earlier_group"
 )
 
 var causeDescriptions = map[string]string{
-	causeNoState:   "no survivor has a state newer than the backup and the last restore, so all later writes are lost",
-	causeNoCopy:    "no survivor has a copy of the page or the value",
-	causeUndecided: "a last change is omitted, which may have been reported as saved or as failed",
-	causeRestoring: "the state is from before the end of a restore",
-	causeDiverged:  "the replicas had diverged",
+	causeNoState:      "no survivor has a state newer than the backup and the last restore, so all later writes are lost",
+	causeNoCopy:       "no survivor has a copy of the page or the value",
+	causeUndecided:    "a last change is omitted, which may have been reported as saved or as failed",
+	causeRestoring:    "the state is from before the end of a restore",
+	causeDiverged:     "the replicas had diverged",
+	causeEarlierGroup: "no member of the last group survives, so all its writes are lost",
 }
 
 // FormatLines describes the report, which may be nil.

@@ -231,7 +231,7 @@ func (scanPage PageScanner) scanShard(ctx context.Context, scan adminapi.Survivo
 		total.Version, total.KnownKeys = page.Version, append(total.KnownKeys, page.KnownKeys...)
 		total.LostRanges, total.UndecidedRanges = append(total.LostRanges, page.LostRanges...), append(total.UndecidedRanges, page.UndecidedRanges...)
 		total.LacksRestoredKeys, total.IsDiverged = total.LacksRestoredKeys || page.LacksRestoredKeys, total.IsDiverged || page.IsDiverged
-		total.UndecidedWrites = append(total.UndecidedWrites, page.UndecidedWrites...)
+		total.UndecidedWrites, total.IsOfEarlierGroup = append(total.UndecidedWrites, page.UndecidedWrites...), total.IsOfEarlierGroup || page.IsOfEarlierGroup
 		if scan.Start = page.NextStart; len(scan.Start) == 0 {
 			return summarizeShard(int(scan.Shard), total), nil
 		}
@@ -276,6 +276,9 @@ func summarizeShard(shard int, total adminapi.SurvivorPage) salvagedShard {
 		addLosses(causeNoCopy, publicapi.DescribeKeyRanges(result.fallbackRanges)...)
 	}
 	addLosses(causeUndecided, total.UndecidedRanges...)
+	if total.IsOfEarlierGroup {
+		addLosses(causeEarlierGroup, publicapi.KeyRange{})
+	}
 	if total.IsDiverged {
 		addLosses(causeDiverged, publicapi.KeyRange{})
 	}

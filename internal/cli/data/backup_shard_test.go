@@ -54,10 +54,11 @@ func TestResetStartsOnlyOnceItsLossesAreAccepted(t *testing.T) {
 	keys := publicapi.DescribeKeyRanges([]wire.KeyRange{wire.NewSingleKeyRange("key")})
 	writes := []adminapi.UndecidedWrite{{Key: []byte("key"), Value: []byte("value")}}
 	for name, page := range map[string]adminapi.SurvivorPage{
-		"no state":  {LostRanges: []publicapi.KeyRange{{}}},
-		"no copy":   {Version: 1, LostRanges: keys},
-		"undecided": {Version: 1, UndecidedRanges: keys, UndecidedWrites: writes},
-		"restoring": {Version: 1, LacksRestoredKeys: true},
+		"no state":      {LostRanges: []publicapi.KeyRange{{}}},
+		"no copy":       {Version: 1, LostRanges: keys},
+		"undecided":     {Version: 1, UndecidedRanges: keys, UndecidedWrites: writes},
+		"earlier group": {Version: 1, IsOfEarlierGroup: true},
+		"restoring":     {Version: 1, LacksRestoredKeys: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Chdir(t.TempDir())

@@ -3,6 +3,7 @@ package manage
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -37,6 +38,9 @@ no key changes until "shiftkv cluster unfreeze". Use it before the backup for a 
 func setFreezeRunner(command *cobra.Command, isFrozen bool, format string) *cobra.Command {
 	return setWaitingRunner(command, func(ctx context.Context, s *session, _ []string) error {
 		state, err := s.changeSuccession(ctx, adminapi.SuccessionChange{Freeze: &isFrozen})
+		if err == nil && !isFrozen && state.AwaitsRetirement {
+			return notMetError{errors.New("the cluster is not frozen, but is " + adminapi.AwaitedRetirementText)}
+		}
 		if err == nil {
 			s.reportf(format, state.ClusterID)
 		}
@@ -52,16 +56,24 @@ func newSucceedCommand() *cobra.Command {
 Each of their clients that reaches one of its nodes then moves to it, and never goes back. This cannot be undone,
 so never run it in a staging cluster. Name further IDs to take over the clients of an abandoned successor too.
 
+This cluster then refuses writes, because the old one would answer reads with older values. "shiftkv token import" ends that,
+and so does a repetition with --predecessor. Give it "retired" once the old cluster is retired or its disks are erased, or
+"unreachable" if it is down and you keep clients from reaching it again.
+
 The command prints the endpoint list for "shiftkv cluster retire" and for new apps.`,
 		Example: "  shiftkv cluster succeed d7956504e2502c782502dd89619385fc > successor.json",
 		Args:    cobra.MinimumNArgs(1),
 	}
+	predecessorState := command.Flags().String("predecessor", "", "accept writes, because the old cluster's `STATE` is retired or unreachable")
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
-		state, err := s.changeSuccession(ctx, adminapi.SuccessionChange{Predecessors: arguments})
+		state, err := s.changeSuccession(ctx, adminapi.SuccessionChange{Predecessors: arguments, PredecessorState: adminapi.PredecessorState(*predecessorState)})
 		if err != nil {
 			return err
 		}
 		s.reportf("Cluster %s succeeds %s.", state.ClusterID, strings.Join(state.Predecessors, " and "))
+		if state.AwaitsRetirement {
+			s.reportf("It is %s.", adminapi.AwaitedRetirementText)
+		}
 		return s.printJSON(state.Endpoints)
 	})
 }

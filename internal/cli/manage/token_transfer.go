@@ -62,7 +62,7 @@ func newTokenImportCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Take over the tokens of this cluster's predecessor",
 		Long: `Store the tokens in FILE, which is from "shiftkv token export" or the tokens.json of an archive. Their secrets then work here.
-The command needs the token of "shiftkv cluster init", and can be repeated.
+The command needs the token of "shiftkv cluster init", and can be repeated. The successor accepts writes from then on.
 
 The file must be from after "shiftkv cluster retire", so that it has every revocation. If the old cluster is lost, list
 the revocations since the file's time with --revoked and --revoked-holder, and add --accept-later-revocations.

@@ -13,17 +13,30 @@ var (
 	ImportTokens     = Action[ImportTokensRequest, ImportedTokens]{"token.import", "/v1/tokens/import"}
 )
 
-// SuccessionChange has at most one of its first three fields. An empty one only completes earlier changes.
+// SuccessionChange has at most one of Freeze, Predecessors and Successor. An empty one only completes earlier changes.
 type SuccessionChange struct {
 	// Freeze starts or ends the refusal of writes.
 	Freeze *bool `json:"freeze,omitempty"`
 	// Predecessors makes the cluster their successor. The first must be the source of its last restore.
 	Predecessors []string `json:"predecessors,omitempty"`
+	// PredecessorState, unless empty, accompanies Predecessors. Without it, a new successor awaits the retirement.
+	PredecessorState PredecessorState `json:"predecessor_state,omitempty"`
 	// Successor retires the cluster permanently. It must name the cluster among its predecessors.
 	Successor *SuccessorList `json:"successor,omitempty"`
 	// AcceptsDataLoss lets Successor retire a cluster that is not frozen, or whose keys are not at its SourceChangeCount.
 	AcceptsDataLoss bool `json:"accept_data_loss,omitempty"`
 }
+
+// PredecessorState says why a successor may accept writes.
+type PredecessorState string
+
+// The states.
+const (
+	// PredecessorUnreachable means that no client reaches the predecessor, although it may return.
+	PredecessorUnreachable PredecessorState = "unreachable"
+	// PredecessorRetired means that the predecessor can never answer again.
+	PredecessorRetired PredecessorState = "retired"
+)
 
 // SuccessorList is a successor's endpoint list, with the state of the predecessor that it has restored.
 type SuccessorList struct {
@@ -39,7 +52,7 @@ func (change SuccessionChange) String() string {
 	case change.Successor != nil:
 		return fmt.Sprintf("successor=%.32s accept_data_loss=%t", change.Successor.ClusterID, change.AcceptsDataLoss)
 	default:
-		return fmt.Sprintf("predecessors=%.32s", change.Predecessors)
+		return fmt.Sprintf("predecessors=%.32s predecessor_state=%.16s", change.Predecessors, change.PredecessorState)
 	}
 }
 
@@ -48,6 +61,7 @@ type Succession struct {
 	ClusterID         string   `json:"cluster_id"`
 	Predecessors      []string `json:"predecessors,omitempty"`
 	IsFrozen          bool     `json:"is_frozen"`
+	AwaitsRetirement  bool     `json:"awaits_retirement,omitempty"`
 	SuccessorID       string   `json:"successor_id,omitempty"`
 	PendingShardCount int      `json:"pending_shard_count"`
 	// Endpoints is the cluster's list, if the change has Predecessors.
@@ -85,6 +99,10 @@ func (result ImportedTokens) String() string {
 	return fmt.Sprintf("stored=%d revoked=%d", result.StoredCount, result.RevokedCount)
 }
 
+// AwaitedRetirementText describes a cluster with AwaitsRetirement.
+const AwaitedRetirementText = `a successor, and refuses writes while its predecessor may answer reads: retire that and import its tokens, ` +
+	`or repeat "shiftkv cluster succeed" with --predecessor`
+
 // DescribeSuccession says why the cluster refuses writes, or returns "".
 func (status ClusterStatus) DescribeSuccession() string {
 	switch {
@@ -92,6 +110,8 @@ func (status ClusterStatus) DescribeSuccession() string {
 		return "retired, and sends its clients to " + status.SuccessorID
 	case status.IsFrozen:
 		return `frozen, and refuses writes until "shiftkv cluster unfreeze"`
+	case status.AwaitsRetirement:
+		return AwaitedRetirementText
 	default:
 		return ""
 	}

@@ -63,6 +63,8 @@ type SurvivorPage struct {
 	// LacksRestoredKeys means that the state is from before the end of a restore.
 	LacksRestoredKeys bool `json:"lacks_restored_keys,omitempty"`
 	IsDiverged        bool `json:"is_diverged,omitempty"`
+	// IsOfEarlierGroup means that a later group was established, of which no survivor has a state. It needs IsForReset.
+	IsOfEarlierGroup bool `json:"is_of_earlier_group,omitempty"`
 }
 
 // ScanSurvivors returns one page of scan.

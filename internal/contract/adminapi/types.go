@@ -47,9 +47,10 @@ type ClusterStatus struct {
 	// follows from the nodes' clocks.
 	ExposureAgeSeconds float64 `json:"exposure_age_seconds"`
 	IsRelocationPaused bool    `json:"relocation_paused"`
-	// IsFrozen and SuccessorID are those of Succession.
-	IsFrozen    bool   `json:"is_frozen,omitempty"`
-	SuccessorID string `json:"successor_id,omitempty"`
+	// IsFrozen, AwaitsRetirement and SuccessorID are those of Succession.
+	AwaitsRetirement bool   `json:"awaits_retirement,omitempty"`
+	IsFrozen         bool   `json:"is_frozen,omitempty"`
+	SuccessorID      string `json:"successor_id,omitempty"`
 	// IsPlacementOmitted means that no shard lists its members: the token has a prefix, or the system shard is unavailable.
 	IsPlacementOmitted bool `json:"is_placement_omitted,omitempty"`
 	// AbsentNodes have not answered for many epochs, so other nodes replace their copies.

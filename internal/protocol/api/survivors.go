@@ -43,4 +43,6 @@ type SurvivorScanResult struct {
 	// LacksRestoredKeys means that the state is from before the end of a restore.
 	LacksRestoredKeys bool
 	IsDiverged        bool
+	// IsOfEarlierGroup means that a later group was established, of which no survivor has a state. It needs IsForReset.
+	IsOfEarlierGroup bool
 }

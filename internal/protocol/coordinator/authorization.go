@@ -136,6 +136,12 @@ func (c *Coordinator) AuthorizeAfter(refresh func(done func(error)), hash wire.D
 	})
 }
 
+// isFrozen lets a successor that awaits the retirement repeat its restore, which refuses other writes itself.
+func (c *Coordinator) isFrozen() bool {
+	catalog := c.directory.Catalog
+	return catalog.Succession.IsFrozen || catalog.Succession.AwaitsRetirement && !catalog.Restore.RefusesWrites()
+}
+
 // AuthorizeKeys checks that a token may write every key, and returns the catalog version that says so.
 // createsOnly means that the shard will refuse the request for each key that exists at the commit.
 func (c *Coordinator) AuthorizeKeys(hash wire.Digest, keys []string, createsOnly bool, done func(wire.Version, error)) {
@@ -143,7 +149,7 @@ func (c *Coordinator) AuthorizeKeys(hash wire.Digest, keys []string, createsOnly
 		isOutside := func(key string) bool { return !token.CoversKey(key) }
 		if err == nil && (token.IsCreateOnly && !createsOnly || slices.ContainsFunc(keys, isOutside)) {
 			err = api.ErrForbidden
-		} else if err == nil && c.directory.Catalog.Succession.IsFrozen {
+		} else if err == nil && c.isFrozen() {
 			err = api.ErrFrozen
 		}
 		done(c.directory.Catalog.Version, err)

@@ -158,7 +158,7 @@ func (q *retentionQueue) releaseBatches() {
 
 func (q *retentionQueue) releaseValues(batch *wire.RetainedValues) {
 	s, supersededAt := q.store, cmp.Or(batch.SupersededAt, q.measuredAt)
-	mayDeleteAll := !q.awaitsRotation || s.IsSpaceShort()
+	mayDeleteAll := !q.awaitsRotation || s.IsLayoutFrozen || s.IsSpaceShort()
 	for _, value := range batch.Values {
 		group, reset := s.directory.GetDescriptor(value.Shard), s.directory.Catalog.FindReset(value.Shard)
 		switch {

@@ -27,6 +27,9 @@ type Config struct {
 
 // Store is one node's part of the p-store: it holds copies, and puts and gets objects for this node.
 type Store struct {
+	// IsLayoutFrozen means that no group rotates, so no deletion waits for a rotation.
+	IsLayoutFrozen bool
+
 	// OnUnverifiedPut must lead to VerifySequence or DropWaitingPuts for the shard.
 	OnUnverifiedPut func(wire.ShardID)
 

@@ -120,6 +120,8 @@ func (step *survivorScanStep) readState(state *survivorState, err error) {
 		keepsRecords := view.Salvage != nil && view.Salvage.KeepsRecords
 		page.LacksRestoredKeys = view.IsRestoring && !keepsRecords || state.Source.PrecedesRestore(restore.ImportedGeneration)
 		page.IsDiverged = s.store.IsClosedByDivergence(state.State)
+		newest := s.directory.GetDescriptor(request.Shard)
+		page.IsOfEarlierGroup = request.IsForReset && newest.Group.Epoch > state.Source.Group.Epoch && (newest.IsEstablished || !newest.IsReset() && newest.Predecessor != state.Source.Group)
 		keys := wire.KeyRange{Start: request.Start, End: page.NextStart}
 		s.maintainer.ReadUndecidedWrites(state.undecidedRecords, keys, request, func(writes []api.UndecidedWrite, err error) {
 			if page.UndecidedWrites = writes; err != nil {

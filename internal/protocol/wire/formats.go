@@ -19,6 +19,7 @@ const (
 	//   - An import run and a relayout record their job, so that a repeated command continues it.
 	//   - A repeated write that stores a small value inline rejects the earlier swaps of its page, also if recent lacked its key.
 	//   - A survivor reports the records of its undecided writes.
+	//   - A successor records whether its predecessor may still answer.
 	SafetyFormat = 8
 
 	// ReleaseFormat is the newest format of a build without the tag nextformat. That tag adds one, in nextformat.go.

@@ -1678,6 +1678,146 @@ func (z *ShardStatus) Msgsize() (s int) {
 	return
 }
 
+// marshal6Fields omits any later fields
+func (z *Succession) marshal6Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Predecessors)))
+	for za0001 := range z.Predecessors {
+		o = msgp.AppendString(o, z.Predecessors[za0001])
+	}
+	o = msgp.AppendBool(o, z.IsFrozen)
+	o = msgp.AppendString(o, z.SuccessorID)
+	o = msgp.AppendBytes(o, z.SuccessorList)
+	o = msgp.AppendBool(o, z.AwaitsRetirement)
+	o = msgp.AppendInt64(o, int64(z.PredecessorWriteTime))
+	return
+}
+
+// marshal4Fields omits any later fields
+func (z *Succession) marshal4Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Predecessors)))
+	for za0001 := range z.Predecessors {
+		o = msgp.AppendString(o, z.Predecessors[za0001])
+	}
+	o = msgp.AppendBool(o, z.IsFrozen)
+	o = msgp.AppendString(o, z.SuccessorID)
+	o = msgp.AppendBytes(o, z.SuccessorList)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Succession) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.AwaitsRetirement), !isZero(z.PredecessorWriteTime):
+		return z.marshal6Fields(b)
+	default:
+		return z.marshal4Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Succession) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.AwaitsRetirement)
+	setZero(&z.PredecessorWriteTime)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Predecessors")
+			return
+		}
+		if cap(z.Predecessors) >= int(zb0002) {
+			z.Predecessors = (z.Predecessors)[:zb0002]
+		} else {
+			z.Predecessors = make([]string, zb0002)
+		}
+		for za0001 := range z.Predecessors {
+			z.Predecessors[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Predecessors", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFrozen, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFrozen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SuccessorID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SuccessorID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SuccessorList, bts, err = msgp.ReadBytesBytes(bts, z.SuccessorList)
+		if err != nil {
+			err = msgp.WrapError(err, "SuccessorList")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AwaitsRetirement, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitsRetirement")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PredecessorWriteTime")
+				return
+			}
+			z.PredecessorWriteTime = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Succession) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Predecessors {
+		s += msgp.StringPrefixSize + len(z.Predecessors[za0001])
+	}
+	s += msgp.BoolSize + msgp.StringPrefixSize + len(z.SuccessorID) + msgp.BytesPrefixSize + len(z.SuccessorList) + msgp.BoolSize + msgp.Int64Size
+	return
+}
+
 // marshal3Fields omits any later fields
 func (z *UndecidedChange) marshal3Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())

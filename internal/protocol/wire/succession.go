@@ -1,5 +1,7 @@
 package wire
 
+import "math"
+
 //msgp:vartuple Succession
 
 // Succession is the catalog's record of the clusters that this one replaces, and of the one that replaces it.
@@ -13,6 +15,19 @@ type Succession struct {
 	// SuccessorList is that cluster's endpoint list, as JSON.
 	SuccessorID   string
 	SuccessorList []byte
+	// AwaitsRetirement refuses writes and imports, but not restores, because the predecessor still answers reads.
+	AwaitsRetirement bool `format:"8"`
+	// PredecessorWriteTime is the latest time of a write ID that the predecessor may have saved. It is UnboundedTime until
+	// the predecessor is retired.
+	PredecessorWriteTime Timestamp `format:"8"`
+}
+
+// UnboundedTime follows every other time.
+const UnboundedTime Timestamp = math.MaxInt64
+
+// MayPredecessorSave reports that this cluster cannot tell whether the write with id has failed.
+func (succession *Succession) MayPredecessorSave(id WriteID) bool {
+	return succession.PredecessorWriteTime != 0 && id.GetTimestamp() <= succession.PredecessorWriteTime
 }
 
 // IsRetired reports that the cluster has a successor.

@@ -70,6 +70,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 		HolderVersion:      node.HolderVersion,
 		IsRelocationPaused: node.IsRelocationPaused,
 		IsFrozen:           node.Succession.IsFrozen,
+		AwaitsRetirement:   node.Succession.AwaitsRetirement,
 		SuccessorID:        node.Succession.SuccessorID,
 		Shards:             make([]adminapi.ShardStatus, node.ShardCount+1),
 	}

@@ -28,7 +28,10 @@ func (s *Service) ChangeSuccession(ctx context.Context, actor wire.Token, change
 	var previous api.Catalog
 	version, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
 		previous = catalog
-		if record, err = planSuccession(catalog, s.getClusterID(), change); err != nil || reflect.DeepEqual(record, catalog.Succession) {
+		if record, err = planSuccession(catalog, s.getClusterID(), change); err == nil && len(change.Predecessors) > 0 {
+			err = s.setPredecessorState(ctx, &record, change.PredecessorState, !slices.Contains(catalog.Succession.Predecessors, strings.ToLower(change.Predecessors[0])))
+		}
+		if err != nil || reflect.DeepEqual(record, catalog.Succession) {
 			return update, err
 		}
 		if update.Succession = new(record); record.IsRetired() && !change.AcceptsDataLoss {
@@ -42,11 +45,12 @@ func (s *Service) ChangeSuccession(ctx context.Context, actor wire.Token, change
 	gossipEnded := time.After(gossipDuration)
 	result := adminapi.Succession{
 		ClusterID: s.getClusterID(), Predecessors: record.Predecessors, IsFrozen: record.IsFrozen, SuccessorID: record.SuccessorID,
+		AwaitsRetirement: record.AwaitsRetirement,
 	}
 	switch {
 	case record.IsRetired():
 		result.PendingShardCount = s.updateDataShards(ctx, &wire.Retirement{CatalogVersion: version})
-	case record.IsFrozen:
+	case record.IsFrozen, record.AwaitsRetirement, change.PredecessorState == adminapi.PredecessorUnreachable:
 		result.PendingShardCount = s.raiseCatalogFloors(ctx, version)
 	}
 	if len(change.Predecessors) > 0 {
@@ -55,6 +59,24 @@ func (s *Service) ChangeSuccession(ctx context.Context, actor wire.Token, change
 	}
 	<-gossipEnded
 	return result, nil
+}
+
+// setPredecessorState records state, or that a new successor awaits the retirement. A retirement is final.
+func (s *Service) setPredecessorState(ctx context.Context, record *wire.Succession, state adminapi.PredecessorState, isNewSuccessor bool) error {
+	node, err := s.GetNodeStatus(ctx)
+	if err != nil || node.Formats.Active < wire.SafetyFormat {
+		return err
+	}
+	if isNewSuccessor {
+		record.AwaitsRetirement, record.PredecessorWriteTime = true, wire.UnboundedTime
+	}
+	if state != "" {
+		record.AwaitsRetirement = false
+	}
+	if state == adminapi.PredecessorRetired && record.PredecessorWriteTime == wire.UnboundedTime {
+		record.PredecessorWriteTime, err = s.MeasureClusterTime(ctx)
+	}
+	return err
 }
 
 // checkSuccessorIsCurrent refuses unless the keys can no longer change under catalog, and are those at restoredCount.
@@ -102,6 +124,8 @@ func planSuccession(catalog api.Catalog, ownID string, change adminapi.Successio
 	switch {
 	case change.Freeze != nil && change.Successor != nil, hasPredecessors && (change.Freeze != nil || change.Successor != nil):
 		err = publicapi.ErrMalformedRequest.WithDetail("expected only one of freeze, predecessors and successor")
+	case change.PredecessorState != "" && (!hasPredecessors || change.PredecessorState != adminapi.PredecessorUnreachable && change.PredecessorState != adminapi.PredecessorRetired):
+		err = publicapi.ErrMalformedRequest.WithDetail("the predecessor's state is %.16q, expected unreachable or retired, with predecessors", change.PredecessorState)
 	case change.Successor != nil:
 		err = setSuccessor(&record, ownID, change.Successor.EndpointList)
 	case record.IsRetired() && (hasPredecessors || change.Freeze != nil && !*change.Freeze):

@@ -37,7 +37,7 @@ func (s *Service) ScanSurvivors(ctx context.Context, scan adminapi.SurvivorScan)
 	page := adminapi.SurvivorPage{
 		NextStart: []byte(result.NextStart), LostRanges: publicapi.DescribeKeyRanges(result.LostRanges), UndecidedRanges: publicapi.DescribeKeyRanges(result.UndecidedRanges),
 		Version: result.Version, Generation: result.Generation, CompleteBefore: result.DrawnAt, NewestWriteTime: result.NewestWriteTime,
-		LacksRestoredKeys: result.LacksRestoredKeys, IsDiverged: result.IsDiverged,
+		LacksRestoredKeys: result.LacksRestoredKeys, IsDiverged: result.IsDiverged, IsOfEarlierGroup: result.IsOfEarlierGroup,
 	}
 	for _, entry := range result.Entries {
 		page.Entries = entrycodec.Append(page.Entries, entrycodec.Entry(entry))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -42,7 +43,15 @@ func (s *Service) ImportTokens(ctx context.Context, actor wire.Token, request ad
 		if update, result = planTokenImport(catalog, tokens); request.IsDryRun {
 			return api.CatalogUpdate{}, nil
 		}
-		return update, nil
+		// Only a retired cluster exports a final snapshot, and any other is for a lost one.
+		record, state := catalog.Succession, adminapi.PredecessorUnreachable
+		if isFinal {
+			state = adminapi.PredecessorRetired
+		}
+		if err = s.setPredecessorState(ctx, &record, state, false); !reflect.DeepEqual(record, catalog.Succession) {
+			update.Succession = &record
+		}
+		return update, err
 	})
 	if err == nil && !request.IsDryRun {
 		err = s.protectCoveredKeys(ctx, version, tokens)

@@ -25,7 +25,7 @@ func (c *clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sink := metricSink(metrics)
 	sink.addFlag("relocation_paused", "1 if relocation is paused.", status.IsRelocationPaused)
-	sink.addFlag("frozen", "1 if the cluster refuses writes until it is unfrozen.", status.Succession.IsFrozen && !status.Succession.IsRetired())
+	sink.addFlag("frozen", "1 if the cluster refuses writes for a move between clusters.", (status.Succession.IsFrozen || status.Succession.AwaitsRetirement) && !status.Succession.IsRetired())
 	sink.addFlag("retired", "1 if the cluster sends its clients to a successor.", status.Succession.IsRetired())
 	sink.addGauge("active_format", "The newest format that this node knows to be finalized.", float64(status.Formats.Active))
 	sink.addGauge("program_format", "The newest format that this node's program runs.", float64(status.Formats.Newest))

@@ -38,8 +38,13 @@ export class ClusterBinding {
 
   /** Reports whether the client has sent writes to a cluster that it did not leave before the time of `writeId`. */
   mayPredecessorHaveWrite(writeId: string): boolean {
+    return this.listClustersLeftSince(writeId).some((id) => this.writeCounts.get(id));
+  }
+
+  /** Returns the clusters that the client did not leave before the time of `writeId`. */
+  listClustersLeftSince(writeId: string): (string | undefined)[] {
     const time = parseInt(writeId.replace("-", "").slice(0, 12), 16);
-    return [...this.leaveTimes].some(([id, leftAt]) => time <= leftAt && this.writeCounts.get(id));
+    return [...this.leaveTimes].filter(([, leftAt]) => time <= leftAt).map(([id]) => id);
   }
 
   getHeaders(requestId: string): Record<string, string> {

@@ -28,6 +28,11 @@ type Result =
 
 export type Mutation = { method: "PUT"; value: Value } | { method: "DELETE"; allowsRecreation: boolean };
 
+function createMovedResult(): Result {
+  const message = "the client has moved to a successor cluster, and the write may be saved only in the predecessor";
+  return { outcome: "unknown", error: new ShiftKVError("cluster-changed", message) };
+}
+
 /** Sends writes, and determines their outcomes. */
 export class Writer {
   constructor(private readonly transport: Transport) {}
@@ -50,6 +55,11 @@ export class Writer {
         result = await confirmWrite(call, request);
       }
       result = this.checkFailure(result, writeId);
+      if (result.outcome === "failed" && this.transport.cluster.listClustersLeftSince(writeId).length > 0) {
+        // A 421 describes only a proxy's last transmission. The successor knows whether an earlier one may be saved.
+        const resolution = await this.resolveWrite(key, writeId, options).catch(() => undefined);
+        result = resolution?.outcome === "failed" ? result : createMovedResult();
+      }
       if (result.outcome === "saved") {
         return { ...result, writeId };
       }
@@ -72,11 +82,9 @@ export class Writer {
 
   /** Makes a failed write unknown if a predecessor may have saved it. The successor's answer says nothing about that. */
   private checkFailure(result: Result, writeId: string): Result {
-    if (result.outcome !== "failed" || !this.transport.cluster.mayPredecessorHaveWrite(writeId)) {
-      return result;
-    }
-    const message = "the client has moved to a successor cluster, and the write may be saved only in the predecessor";
-    return { outcome: "unknown", error: new ShiftKVError("cluster-changed", message) };
+    const isUnsaved =
+      result.outcome === "failed" || (result.outcome === "unknown" && result.error.code === "write-id-expired");
+    return isUnsaved && this.transport.cluster.mayPredecessorHaveWrite(writeId) ? createMovedResult() : result;
   }
 
   /** Reports a request that no node would accept as a `WriteError` with `outcome`. */

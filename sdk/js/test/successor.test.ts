@@ -51,6 +51,13 @@ test("a client moves to a successor, and never goes back", async (t) => {
     assert.deepEqual([await readName(app), await readName(startApp())], ["new", "new"]);
   }
 
+  // The old cluster could have saved an earlier transmission of the attempt that gets 421.
+  const token = (await runCommand(old, "token", "create", "--role=write")).trim();
+  await runCommand(old, "token", "export", getPath("tokens"));
+  await runCommand(successor, "token", "import", "--accept-later-revocations", getPath("tokens"));
+  const movingClient = new Client({ endpoints: successor.endpoints, token });
+  await assert.rejects(movingClient.put("name", "stale", { ifVersion: version }), { outcome: "unknown" });
+
   await runCommand(old, "cluster", "retire", "--accept-data-loss", getPath("successor"));
   await runCommand(old, "token", "export", getPath("tokens"));
   await runCommand(successor, "token", "import", getPath("tokens"));

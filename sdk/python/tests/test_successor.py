@@ -53,3 +53,15 @@ class SuccessorTest(unittest.TestCase):
         self.assertEqual(
             {reader.get("name").value for _ in range(10) for reader in (client, create_client())}, {b"new"}
         )
+
+    def test_conflict_is_unknown_while_the_predecessor_may_have_saved_the_write(self):
+        token = self.old.run_command("token", "create", "--role", "write").strip()
+        self.old.run_command("token", "export", self.directory / "tokens")
+        self.new.run_command("cluster", "succeed", self.old.cluster_id)
+        self.new.run_command("token", "import", "--accept-later-revocations", self.directory / "tokens")
+        client = shiftkv.Client(self.new.urls, token=token)
+        with self.assertRaises(shiftkv.WriteUnknownError):
+            client.put("name", "stale", if_version=self.version)
+        time.sleep(0.002)  # The time of the next write ID must follow the move.
+        with self.assertRaises(shiftkv.ConflictError):
+            client.put("name", "stale", if_version=self.version)

@@ -35,7 +35,7 @@ func GetProblem(err error) *publicapi.Problem {
 	case errors.Is(err, api.ErrRestoring):
 		return publicapi.ErrUnavailable.WithDetail("a restore of the shard is not complete")
 	case errors.Is(err, api.ErrFrozen):
-		return publicapi.ErrUnavailable.WithDetail("the cluster is frozen for a move to its successor, and accepts no writes")
+		return publicapi.ErrUnavailable.WithDetail("the cluster is frozen for a move between clusters, and accepts no writes")
 	case errors.Is(err, api.ErrImportRefused):
 		return publicapi.ErrImportEnded.WithDetail("%v", err)
 	case errors.Is(err, api.ErrImportLimit):

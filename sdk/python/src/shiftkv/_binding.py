@@ -77,9 +77,13 @@ class Binding:
 
     def may_predecessor_have_write(self, write_id: str) -> bool:
         """Report whether the client has sent writes to a cluster that it did not leave before the time of the ID."""
-        id_time = uuid.UUID(write_id).int >> 80
         written_ids = {attempt.cluster_id for attempt in self._pending_writes.copy()} | self._written_ids.copy()
-        return any(id_time <= self._leave_times.get(cluster_id, -1) for cluster_id in written_ids)
+        return not written_ids.isdisjoint(self.list_clusters_left_since(write_id))
+
+    def list_clusters_left_since(self, write_id: str) -> list[str]:
+        """Return the clusters that the client did not leave before the time of the ID."""
+        id_time = uuid.UUID(write_id).int >> 80
+        return [cluster_id for cluster_id, leave_time in self._leave_times.copy().items() if id_time <= leave_time]
 
     def look_up_successor(self, attempt: Attempt, reply: Reply) -> None:
         """Ask the node of `attempt` for its endpoint list, if it has answered 421."""

@@ -128,17 +128,24 @@ class Client:
         # If a proxy removed the ID from the headers and lost the response, `resolve` would call a saved write failed.
         target = "/v1/kv?" + urlencode({"write_id": write_id, "key": encode_key(key)})
         request = Request(method, target, headers, body)
-        return self._wait_for_outcome(request, write_id)
+        try:
+            return self._wait_for_outcome(request, write_id)
+        except ConflictError:
+            # A 421 describes only a proxy's last transmission. The successor knows whether an earlier one may be saved.
+            if not self._binding.list_clusters_left_since(write_id):
+                raise
+        try:
+            return self.resolve(key, write_id)
+        except WriteUnknownError:
+            raise create_moved_write_error(write_id) from None
 
     def _wait_for_outcome(self, request: Request, write_id: str) -> int:
         try:
             return self._run_call(request, lambda reply: decode_outcome(reply, write_id), self._write_timeout)
-        except WriteFailedError:
-            if not self._binding.may_predecessor_have_write(write_id):
-                raise
-            message = "the client has moved to a successor cluster, and the write may be saved only in the predecessor"
-            raise WriteUnknownError("cluster-changed", message, write_id) from None
-        except WriteError:
+        except WriteError as error:
+            is_unsaved = isinstance(error, WriteFailedError) or error.code == "write-id-expired"
+            if is_unsaved and self._binding.may_predecessor_have_write(write_id):
+                raise create_moved_write_error(write_id) from None
             raise
         except ShiftKVError as error:
             # A refusal proves no failure, because another attempt or a proxy's copy of this one may be saved.
@@ -153,6 +160,11 @@ class Client:
         if self._token is None:
             raise ValueError("a write needs a client that was created with a token")
         return {"Authorization": f"Bearer {self._token}"}
+
+
+def create_moved_write_error(write_id: str) -> WriteUnknownError:
+    message = "the client has moved to a successor cluster, and the write may be saved only in the predecessor"
+    return WriteUnknownError("cluster-changed", message, write_id)
 
 
 def decode_item(reply: Reply) -> Item | None:
