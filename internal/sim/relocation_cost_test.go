@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -32,6 +33,8 @@ func TestPeriodicRelocationOfALargeClusterIsCheap(t *testing.T) {
 	nodeCount, run := *relocationCostNodeCount, &costRun{contents: []rankedContent{content}}
 	f := newFixture(t, sim.Config{
 		Seed: 1, NodeCount: nodeCount, ShardCount: 1, Settings: wire.Settings{EpochDuration: time.Minute, RelocationPeriod: period},
+		// The retention for survivors would delay every deletion beyond the measured period.
+		Tuning: core.Tuning{SkipsValueRetention: true},
 		GetInitialRecords: func(genesis *wire.Genesis) map[wire.NodeID][]env.Mutation {
 			return run.buildRecords(t, genesis, placement.GetGroupSize(nodeCount, 1))
 		},
