@@ -10,7 +10,7 @@ import (
 
 func TestResetKeepsThePageOfASurvivorThatMissedItsRewrite(t *testing.T) {
 	config := newConfig()
-	config.Tuning.SkipsValueRetention, config.Tuning.CopyCount = false, 8
+	config.Tuning.SkipsValueRetention, config.Tuning.CopyCount, config.Tuning.DeletionDelay = false, 8, 5*time.Second
 	s, _ := startDisjointGroupsWithConfig(t, 1, config)
 	s.restoreKeys(s.closeShard(), "paged")
 	members, survivor := s.getMembers(), s.getFollowers()[0]

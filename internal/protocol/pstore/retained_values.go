@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// survivorRetentionDivisor makes the least retention for survivors 2 minutes at the default retention of the change feed.
+	// The least retention for survivors is 2 minutes by default. It shrinks with the retention of the change feed, and with
+	// Config.DeletionDelay.
 	survivorRetentionDivisor = 30
+	survivorDelayFactor      = 24
 	// A batch is written once it has maxRetainedBatchCount values, or at the next of the ticks that also release batches.
 	maxRetainedBatchCount = 512
 	retentionTickInterval = time.Second
@@ -28,9 +30,8 @@ type retentionQueue struct {
 	// The wire.QueueBounds have the key boundsKey, and each wire.RetainedValues follows diskPrefix.
 	boundsKey, diskPrefix string
 	// awaitsRotation queues a due object again unless its shard has established a later group, which a lost shard never does.
-	awaitsRotation   bool
-	retentionDivisor time.Duration
-	bounds           wire.QueueBounds
+	awaitsRotation bool
+	bounds         wire.QueueBounds
 	// filling is the batch after bounds.End. head, unless nil, is the batch at bounds.Head.
 	filling                    []wire.ShardReference
 	head                       *wire.RetainedValues
@@ -51,8 +52,8 @@ type retentionQueues struct {
 func newRetentionQueues(s *Store, isDisabled bool) retentionQueues {
 	return retentionQueues{
 		isDisabled: isDisabled,
-		feed:       retentionQueue{store: s, boundsKey: "retained-bounds", diskPrefix: "retained/", retentionDivisor: 1},
-		survivors:  retentionQueue{store: s, boundsKey: "retained-survivor-bounds", diskPrefix: "retained/survivor/", retentionDivisor: survivorRetentionDivisor, awaitsRotation: true},
+		feed:       retentionQueue{store: s, boundsKey: "retained-bounds", diskPrefix: "retained/"},
+		survivors:  retentionQueue{store: s, boundsKey: "retained-survivor-bounds", diskPrefix: "retained/survivor/", awaitsRotation: true},
 	}
 }
 
@@ -91,7 +92,11 @@ func (q *retentionQueue) getKey(number uint64) []byte {
 }
 
 func (q *retentionQueue) getRetention() time.Duration {
-	return q.store.directory.Catalog.Settings.GetFeedRetention() / q.retentionDivisor
+	retention := q.store.directory.Catalog.Settings.GetFeedRetention()
+	if q.awaitsRotation {
+		return min(retention/survivorRetentionDivisor, survivorDelayFactor*q.store.collector.delay)
+	}
+	return retention
 }
 
 func (q *retentionQueue) addValue(value wire.ShardReference) {
