@@ -15,6 +15,7 @@ type offboardOptions struct {
 	*revokeOptions
 	review   adminapi.ReviewRequest
 	relayout adminapi.MaintenanceRequest
+	jobName  string
 }
 
 func newOffboardCommand() *cobra.Command {
@@ -41,6 +42,7 @@ replaced, do so with the new token and without --new-token-file.`,
 	command.MarkFlagsMutuallyExclusive("holder", "no-tokens")
 	flags.StringArrayVar(&options.relayout.FirstPrefixes, "first-prefix", nil, "relocate the keys with this prefix before the others; repeatable")
 	flags.StringSliceVar(&options.review.KeepTokens, "keep-token", nil, "confirm that the person does not have the tokens with these `IDS`")
+	flags.StringVar(&options.jobName, "job", "", "`NAME` of this offboarding, which a repetition with --no-tokens needs to continue; a new one starts again")
 	keptNodes := flags.StringArray("keep-node", nil, "confirm that the person does not control the nodes with these `IDS`")
 	return setWaitingRunner(command, func(ctx context.Context, s *session, _ []string) (err error) {
 		options.review.KeepNodes, err = adminapi.ParseNodeIDs(*keptNodes)
@@ -73,37 +75,80 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 	if options.newTokenPath == "" {
 		s.reportf("Your own token stays valid. If the person may have seen it, run this again with --no-tokens and --new-token-file.")
 	}
-	// The commit alone keeps the tokens from the layout, so the data does not wait for a blocked shard or node.
-	s.reportf("Step 2 of 4: start to move the groups and the data")
-	settings, err := sendAction(ctx, s, adminapi.RequestMaintenance, options.relayout)
+	settings, err := callAdmin(ctx, s, (*adminapi.Client).GetSettings)
+	isResumed := false
+	if err == nil && len(revocation.Tokens) == 0 {
+		isResumed, err = s.hasReachedLastStep(ctx, options, settings)
+	}
 	if err != nil {
 		return err
+	}
+	// The commit alone keeps the tokens from the layout, so the data does not wait for a blocked shard or node.
+	request := options.relayout
+	if isResumed {
+		s.reportf("Steps 2 and 3 of 4 are complete, and no token or key that sees the layout has changed since.")
+		request = adminapi.MaintenanceRequest{Pause: request.Pause}
+	} else {
+		s.reportf("Step 2 of 4: start to move the groups and the data")
+	}
+	requested, err := sendAction(ctx, s, adminapi.RequestMaintenance, request)
+	if err != nil {
+		return err
+	}
+	if !isResumed {
+		settings = requested
 	}
 	review, err := s.reviewAccess(ctx, options.review)
 	if err != nil {
 		return err
 	}
+	// A key or a decision that changes from now on is too late for this cutoff.
+	incomplete := checkDecisionsMade(review)
+	if !isResumed {
+		replacedCount, err := s.replaceAllKeys(ctx)
+		if err != nil && !errors.Is(err, errOldKeys) {
+			return err
+		}
+		if incomplete = errors.Join(err, incomplete); replacedCount > 0 {
+			if settings, err = s.requestLastRelayout(ctx, options, incomplete == nil && settings.RecordsRelayoutJob); err != nil {
+				return errors.Join(err, incomplete)
+			}
+		}
+	}
+	return s.finishOffboarding(ctx, revocation, settings, incomplete)
+}
+
+func (s *session) replaceAllKeys(ctx context.Context) (replacedCount int, _ error) {
 	s.reportf("Step 3 of 4: replace the node keys")
 	selectedIDs, err := s.listNodeIDs(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	replacedCount, err := s.replaceKeys(ctx, selectedIDs)
-	if err != nil && !errors.Is(err, errOldKeys) {
-		return err
-	}
-	// A key or a decision that changes from now on is too late for this cutoff.
-	incomplete := errors.Join(err, checkDecisionsMade(review))
-	if replacedCount > 0 {
-		if settings, err = sendAction(ctx, s, adminapi.RequestMaintenance, options.relayout); err != nil {
-			return errors.Join(err, incomplete)
+	return s.replaceKeys(ctx, selectedIDs)
+}
+
+func (s *session) requestLastRelayout(ctx context.Context, options offboardOptions, isResumable bool) (adminapi.Settings, error) {
+	if isResumable {
+		job, err := s.computeOffboardingJob(ctx, options)
+		if err != nil {
+			return adminapi.Settings{}, err
 		}
+		options.relayout.Job = &job
 	}
+	return sendAction(ctx, s, adminapi.RequestMaintenance, options.relayout)
+}
+
+// finishOffboarding waits for the relayout of settings. incomplete, unless nil, says why its cutoff cannot be certified.
+func (s *session) finishOffboarding(ctx context.Context, revocation adminapi.Revocation, settings adminapi.Settings, incomplete error) error {
 	cutoff := settings.RelayoutCutoff
 	s.reportf("Step 4 of 4: move what was placed under the old keys. To follow it after an interruption, run:\n"+
 		"  shiftkv exposure --cutoff %s --wait", formatCutoff(cutoff))
-	if err = s.finishRevocation(ctx, revocation); err == nil {
+	err := s.finishRevocation(ctx, revocation)
+	if err == nil {
 		err = s.waitUntilHidden(ctx, settings.RelayoutVersion)
+	}
+	if err == nil && settings.RelayoutJob != "" {
+		_, err = sendAction(ctx, s, adminapi.RequestMaintenance, adminapi.MaintenanceRequest{Job: new("")})
 	}
 	if err == nil && incomplete == nil {
 		err = s.checkNoOldKeys(ctx)

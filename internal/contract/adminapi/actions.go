@@ -208,7 +208,12 @@ type MaintenanceRequest struct {
 	HasZoneLoss    *bool `json:"zone_loss,omitempty"`
 	// FeedRetentionSeconds, unless nil, sets how long the change feed keeps a change.
 	FeedRetentionSeconds *float64 `json:"feed_retention_seconds,omitempty"`
+	// Job, unless nil, replaces Settings.RelayoutJob. It needs Settings.RecordsRelayoutJob.
+	Job *string `json:"job,omitempty"`
 }
+
+// MaxRelayoutJobSize limits MaintenanceRequest.Job.
+const MaxRelayoutJobSize = 32
 
 // SetsFaults reports whether the request names a part of Settings.Faults.
 func (request MaintenanceRequest) SetsFaults() bool {
@@ -231,6 +236,9 @@ type Settings struct {
 	RelocationVersion wire.Version `json:"relocation_version,string"`
 	RelayoutVersion   wire.Version `json:"relayout_version,string"`
 	RelayoutCutoff    time.Time    `json:"relayout_cutoff,omitzero"`
+	// RelayoutJob identifies the unfinished command that waits for the last relayout. It needs wire.SafetyFormat.
+	RelayoutJob        string `json:"relayout_job,omitempty"`
+	RecordsRelayoutJob bool   `json:"records_relayout_job,omitempty"`
 	// EarlierCutoffs are the cutoffs of the last relayouts before that of RelayoutCutoff, newest first.
 	EarlierCutoffs []time.Time `json:"earlier_cutoffs,omitempty"`
 	// ClusterTime is set only in the response to GET.

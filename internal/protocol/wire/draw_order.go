@@ -80,6 +80,6 @@ func (s *Settings) RequestRelocation(prefix string, now Timestamp, version Versi
 	}
 	copy(changed.EarlierCutoffs[1:], s.EarlierCutoffs[:])
 	changed.EarlierCutoffs[0] = s.RelayoutCutoff
-	changed.RelayoutCutoff, changed.RelayoutVersion = changed.RelocateBefore, version
+	changed.RelayoutCutoff, changed.RelayoutVersion, changed.RelayoutJob = changed.RelocateBefore, version, ""
 	return changed
 }

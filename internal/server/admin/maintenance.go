@@ -39,6 +39,7 @@ func describeSettings(settings wire.Settings) adminapi.Settings {
 		RelocateBefore: convertTimestamp(settings.RelocateBefore), RelocatePrefix: settings.RelocatePrefix, Faults: placement.GetFaults(settings),
 		RotationVersion: settings.RotationVersion, RelocationVersion: settings.RelocationVersion,
 		RelayoutVersion: settings.RelayoutVersion, RelayoutCutoff: convertTimestamp(settings.RelayoutCutoff), EarlierCutoffs: earlierCutoffs,
+		RelayoutJob: settings.RelayoutJob, RecordsRelayoutJob: settings.Format >= wire.SafetyFormat,
 	}
 }
 
@@ -75,6 +76,9 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 	if seconds := request.FeedRetentionSeconds; seconds != nil && (*seconds < wire.MinFeedRetention.Seconds() || *seconds > wire.MaxFeedRetention.Seconds()) {
 		return adminapi.Settings{}, publicapi.ErrMalformedRequest.WithDetail("the retention is %g s, expected %v to %v", *seconds, wire.MinFeedRetention, wire.MaxFeedRetention)
 	}
+	if request.Job != nil && len(*request.Job) > adminapi.MaxRelayoutJobSize {
+		return adminapi.Settings{}, publicapi.ErrMalformedRequest.WithDetail("job has %d bytes, expected at most %d", len(*request.Job), adminapi.MaxRelayoutJobSize)
+	}
 	var settings wire.Settings
 	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
 		if settings = catalog.Settings; request.SetsFaults() {
@@ -91,6 +95,9 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 			if err != nil {
 				return update, err
 			}
+		}
+		if request.Job != nil && settings.Format >= wire.SafetyFormat {
+			settings.RelayoutJob = *request.Job
 		}
 		if request.Pause != nil {
 			settings.IsRelocationPaused = *request.Pause
