@@ -9,4 +9,4 @@ Fixed. Found by an independent test of imports, except for the last row, which t
 | With `--rejected`, a killed export was one bad line. | A malformed last line without a line ending always fails the import. | `TestTruncatedInputIsNoRejectedLine` |
 | `import finish` succeeded although a part had never run. | Each part records its success in its shards, and the finish checks all. | `TestInterruptedEndOfAnImportCanBeRepeated` |
 
-**Cost.** A part commits one more command in each of its shards. A killed import of another token, or of the Go client, can still hide keys from the next.
+**Cost.** A part commits one more command in each of its shards. A killed import of [another token](bug-killed-import-of-another-token.md) can still hide keys from the next.

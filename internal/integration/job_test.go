@@ -2,6 +2,7 @@ package integration
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -14,6 +15,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/archive"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/devcluster"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 func TestImportIsIdentifiedByItsContent(t *testing.T) {
@@ -67,25 +69,67 @@ func TestJobThatCannotContinueIsRefusedEachTime(t *testing.T) {
 	cluster.requireRun(1, "a restore has changed keys since", "import", cluster.getPath("input"))
 }
 
-func TestImportFailsIfAKilledOneHasStoredItsSkippedKeys(t *testing.T) {
-	t.Parallel()
-	cluster, delayed, killed := startBulkCluster(t, 1), make(chan func() int, 1), make(chan *process, 1)
-	firstURL := cluster.interceptFirstImport(func(_ http.ResponseWriter, forward func() int) {
+// importAfterKilledImport delivers the request of a killed import of "old" once an import of "new" has started.
+func (c *bulkCluster) importAfterKilledImport(killedFlags ...string) (second *process, arguments []string) {
+	delayed, killed := make(chan func() int, 1), make(chan *process, 1)
+	firstURL := c.interceptFirstImport(func(_ http.ResponseWriter, forward func() int) {
 		delayed <- forward
 		command := <-killed
 		_ = command.command.Process.Kill() // requireExit checks it.
 		<-command.exited
 	})
-	first := cluster.startCommand("import", cluster.writeFile("old", formatLines(t, map[string]string{"key": "old"})), "--endpoints", firstURL)
+	first := c.startCommand(append([]string{"import", c.writeFile("old", formatLines(c.T, map[string]string{"key": "old"})), "--endpoints", firstURL}, killedFlags...)...)
 	killed <- first
-	first.requireExit(t, -1, "")
-	arguments := []string{"import", cluster.writeFile("new", formatLines(t, map[string]string{"key": "new"}))}
-	second := cluster.startCommand(append(arguments, cluster.startInterceptingProxy(isImportRequest, func() { (<-delayed)() }))...)
+	first.requireExit(c.T, -1, "")
+	arguments = []string{"import", c.writeFile("new", formatLines(c.T, map[string]string{"key": "new"}))}
+	second = c.startCommand(append(arguments, c.startInterceptingProxy(isImportRequest, func() { (<-delayed)() }))...)
+	waitUntil(c.T, "the second import exits", second.hasExited)
+	return second, arguments
+}
+
+func TestKilledImportOfAnotherTokenHidesNoKey(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	second, _ := cluster.importAfterKilledImport(cluster.createArchivedToken("other", "--role", "write").fileFlag)
+	item, err := cluster.client.Get(t.Context(), "key")
+	requireNoError(t, err)
+	var violation error
+	if second.command.ProcessState.Success() && string(item.Value) != "new" {
+		violation = fmt.Errorf("the import succeeded, and left the value %q", item.Value)
+	}
+	knownbug.ExpectFailure(t, "bug-killed-import-of-another-token", violation)
+}
+
+func TestImportFailsIfAKilledOneHasStoredItsSkippedKeys(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	second, arguments := cluster.importAfterKilledImport()
 	second.requireExit(t, 1, "values of the earlier import")
 	cluster.requireRun(0, "", "import", "abort", regexp.MustCompile(`earlier import (\S+),`).FindStringSubmatch(second.stderr.String())[1])
 	cluster.requireRun(1, "values of the earlier import", arguments...)
 	cluster.requireRun(0, "Stored 1 keys", append(arguments, "--job", "second")...)
 	cluster.requireContent(map[string]string{"key": "new"})
+}
+
+func TestRestoreThatMayRevertALaterImportIsNoRepetition(t *testing.T) {
+	t.Parallel()
+	cluster, _, path := startBackedUpCluster(t)
+	cluster.requireRun(0, "Restored 200 keys", "backup", "restore", path, "--overwrite")
+	cluster.requireRun(0, "overwrote 1", "import", cluster.writeFile("mistake", formatLines(t, map[string]string{"k1": "mistake"})))
+	cluster.requireRun(1, "a later import of this token", "backup", "restore", path, "--overwrite")
+}
+
+// The limit on the size of a file has the effect of a full --temp-dir.
+func TestImportKeepsItsStartIfItCannotSortItsInput(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	arguments := []string{"import", cluster.writeFile("input", formatLines(t, racedValues)), "--cluster", cluster.getPath(devcluster.DescriptionFileName)}
+	startConfiguredProcess(t, func(command *exec.Cmd) {
+		command.Path, command.Args = "/bin/sh", append([]string{"sh", "-c", `ulimit -f 0; exec "$@"`, "sh"}, command.Args...)
+	}, arguments...).requireExit(t, 1, "file too large")
+	cluster.changeKeys()
+	startProcess(t, arguments...).requireExit(t, 0, "Continuing the job")
+	cluster.requireContent(changedValues)
 }
 
 func TestTruncatedInputIsNoRejectedLine(t *testing.T) {

@@ -13,7 +13,9 @@ func TestRepeatedOffboardingWaitsForItsMove(t *testing.T) {
 	c := startCluster(t, 3)
 	c.runCommand("token create --role admin --holder contractor")
 	const commandLine = "offboard --holder contractor"
-	getSettings := func() adminapi.Settings { return getAdminDocument[adminapi.Settings](c, c.token, adminapi.SettingsPath) }
+	getSettings := func() adminapi.Settings {
+		return getAdminDocument[adminapi.Settings](c, c.token, adminapi.SettingsPath)
+	}
 	// The command fails when it polls the move, as it does at --wait-timeout.
 	interruptLastStep := func() adminapi.Settings {
 		urls := c.startAdminProxy(func(request adminRequest) (int, []byte) {

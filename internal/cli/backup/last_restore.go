@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
@@ -57,7 +56,7 @@ func (last LastRestore) Complete(ctx context.Context, cluster bulk.Cluster) (Res
 		return totals, err
 	}
 	if last.run.Phase == wire.RestoreEnded && !slices.ContainsFunc(states, isRestoring) {
-		return totals, last.Job.NewRepetitionError(time.Now(), "")
+		return totals, cluster.NewRepetitionError(ctx, last.Job)
 	}
 	if _, err := openShards(ctx, cluster, func(_ int, generation uint64) bool { return generation <= last.run.Generation }); err != nil {
 		return totals, err

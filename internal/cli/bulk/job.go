@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -157,6 +158,23 @@ func (list jobList) findJob(isSelected func(listedJob) bool) (listedJob, bool) {
 
 func (list jobList) findID(id string) (listedJob, bool) {
 	return list.findJob(func(listed listedJob) bool { return listed.ID == id })
+}
+
+// newRepetitionError is Job.NewRepetitionError, with an objection if the command may be the rollback of a later import.
+func (list jobList) newRepetitionError(job Job) error {
+	var objection string
+	if slices.ContainsFunc(list.jobs, func(later listedJob) bool {
+		return later.job != job && later.StartedAt.After(job.StartedAt) && later.OverwrittenCount > 0
+	}) {
+		objection = "a later import of this token has overwritten keys"
+	}
+	return job.NewRepetitionError(time.Now(), objection)
+}
+
+// NewRepetitionError returns the result of a command that repeats a complete job without a run.
+func (cluster Cluster) NewRepetitionError(ctx context.Context, job Job) error {
+	list, err := cluster.listJobs(ctx, cluster.Sharding.ListShards())
+	return cmp.Or(err, list.newRepetitionError(job))
 }
 
 // JobRecord holds the Job of a command that stores its keys by other means. It is a run without keys, in one shard.

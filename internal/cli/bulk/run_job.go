@@ -3,7 +3,6 @@ package bulk
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
@@ -43,13 +42,10 @@ func (run *Run) continueJob(ctx context.Context, listed listedJob) error {
 			return fmt.Errorf("finish the job of %s in the remaining shards: %w", listed.job.FormatStart(), err)
 		}
 	}
-	var objection string
 	if listed.Refusal != "" {
-		objection = "a restore has changed keys since"
-	} else if slices.ContainsFunc(run.known.jobs, func(later listedJob) bool { return later.ID > listed.ID && later.OverwrittenCount > 0 }) {
-		objection = "a later import of this token has overwritten keys"
+		return listed.job.NewRepetitionError(time.Now(), "a restore has changed keys since")
 	}
-	return listed.job.NewRepetitionError(time.Now(), objection)
+	return run.known.newRepetitionError(listed.job)
 }
 
 // SelectJob follows the reading of the input, whose content digest identifies. If an earlier process had that input, this

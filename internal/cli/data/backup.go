@@ -164,6 +164,7 @@ Any node can have that state, so every node must answer, be removed, or be liste
 	addPrefixFlags(command, &options.Prefix, "restore only the keys that start with `PREFIX`, while the cluster serves")
 	command.MarkFlagsMutuallyExclusive("shard", "delete-extra-keys")
 	command.MarkFlagsMutuallyExclusive("shard", "prefix")
+	command.MarkFlagsMutuallyExclusive("shard", "job")
 	command.MarkFlagsMutuallyExclusive("checkpoint", "prefix")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		input, err := newBackupInput(command, arguments[0], *timeText, options.Prefix, flags.temporaryDirectory)

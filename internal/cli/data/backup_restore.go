@@ -21,22 +21,23 @@ func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFla
 	if err == nil {
 		last, err = backup.GetLastRestore(ctx, cluster, options)
 	}
+	// A refusal for other data is no attempt of the command that adds --overwrite.
+	recorded := bulk.NewJob("restore", job.Command, job.Source, options.MayOverwrite)
 	isResumed := isDirectory(input.path) && last.Job.HasSameSource(job)
 	if isResumed {
 		job = last.Job
 	} else if err == nil && input.time.isAge() && !last.IsInProgress() {
 		var record bulk.JobRecord
-		record, err = cluster.RecordJob(ctx, job)
-		job, isResumed = record.Job, record.IsResumed
+		record, err = cluster.RecordJob(ctx, recorded)
+		job.StartedAt, isResumed = record.Job.StartedAt, record.IsResumed
 	}
 	if err != nil {
 		return totals, fmt.Errorf("%w: %w", backup.ErrNothingRestored, err)
 	}
 	if input.time.isAge() {
-		// After any result but an interruption, the restore record has the job, or the command was refused.
 		defer func() {
-			if ctx.Err() == nil {
-				cluster.DiscardJobRecord(ctx, job)
+			if _, isComplete := errors.AsType[bulk.CompleteJobError](err); err == nil || isComplete {
+				cluster.DiscardJobRecord(ctx, recorded)
 			}
 		}()
 	}
@@ -92,7 +93,7 @@ func restorePrefix(ctx context.Context, command *cobra.Command, flags *importFla
 		err = checkPrefixInput(command, summary, sorter, options)
 	}
 	switch {
-	case err != nil && ctx.Err() != nil:
+	case err != nil && mayRepetitionSucceed(ctx, err):
 		err = run.Fail(ctx, &totals.ImportTotals, err)
 	case err != nil:
 		err = errors.Join(err, run.Discard(ctx))

@@ -146,7 +146,8 @@ func (command *undoCommand) undoChanges(ctx context.Context, cluster bulk.Cluste
 	result, err := opened.Undo(ctx, archive.ClusterSource{Cluster: cluster}, cluster.Sharding.ClusterID, writer, command.options)
 	if progress.stopDrawing(); err != nil {
 		if len(result.KeyCounts) > 0 && writer != nil {
-			fmt.Fprint(command.ErrOrStderr(), describeKeyCounts(result), "The undo is not complete. The same command continues it.\n")
+			fmt.Fprintf(command.ErrOrStderr(), "%sThe undo is not complete. The same command continues it, with any token if it has --since %s.\n",
+				describeKeyCounts(result), archive.FormatTime(command.options.Since))
 		}
 		return errors.Join(err, command.output.Flush())
 	}

@@ -111,8 +111,8 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 	})
 	document := importDocument{RejectedCount: rejected.count}
 	switch {
-	// Only a checkpoint can resume the import of a file that was truncated, or could not be read.
-	case err != nil && ctx.Err() == nil && (rejected.isInputRefused || command.flags.checkpointPath == ""):
+	// Only a checkpoint can resume the import of a file that was truncated.
+	case err != nil && !mayRepetitionSucceed(ctx, err) && (rejected.isInputRefused || command.flags.checkpointPath == ""):
 		return errors.Join(fmt.Errorf("nothing was imported: %w", err), run.Discard(ctx))
 	case err != nil:
 		return fmt.Errorf("nothing was imported: %w", run.Fail(ctx, &document.ImportTotals, err))

@@ -1,8 +1,10 @@
 package data
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -36,6 +38,12 @@ func describeFile(path string) string {
 		return ""
 	}
 	return fmt.Sprintf("%q of %d bytes at %d", filepath.Base(path), info.Size(), info.ModTime().UnixNano())
+}
+
+// mayRepetitionSucceed reports that the input may be valid, although err has ended its reading, as a full --temp-dir does.
+func mayRepetitionSucceed(ctx context.Context, err error) bool {
+	_, isFileError := errors.AsType[*fs.PathError](err)
+	return isFileError || ctx.Err() != nil
 }
 
 func reportResumedJob(command *cobra.Command, job bulk.Job, isResumed bool) {
