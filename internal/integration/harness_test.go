@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/root"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 )
 
 // runMainVariable makes the test binary act as shiftkv. The children of "shiftkv dev" inherit it.
@@ -30,7 +32,15 @@ func TestMain(m *testing.M) {
 		root.Run()
 		return
 	}
-	os.Exit(m.Run())
+	keyDirectory, err := os.MkdirTemp("", "shiftkv-key-")
+	if err == nil {
+		err = os.Setenv(signing.KeyVariable, filepath.Join(keyDirectory, "backup.key"))
+	}
+	if err != nil {
+		panic(err)
+	}
+	defer func() { _ = os.RemoveAll(keyDirectory) }()
+	m.Run()
 }
 
 // process is one run of shiftkv. Its output may be read after exited is closed.

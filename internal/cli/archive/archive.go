@@ -13,12 +13,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/cli/tokenfile"
 )
 
 // Archive reads one committed state of an archive, while a follower may continue. It is not safe for concurrent use.
 type Archive struct {
 	directory, temporaryDirectory string
+	key                           *signing.Key
 	manifest                      manifest
 	// segments is indexed like manifest.Periods.
 	segments [][]segmentFile
@@ -26,8 +28,14 @@ type Archive struct {
 	openFiles []*os.File
 }
 
-// Open defers pruning until Close. temporaryDirectory may be empty for the default.
+// Open is OpenSigned without a check of the signatures.
 func Open(directory, temporaryDirectory string) (*Archive, error) {
+	return OpenSigned(directory, temporaryDirectory, nil)
+}
+
+// OpenSigned defers pruning until Close. temporaryDirectory may be empty for the default. A read fails unless key has signed
+// all that it has passed to its caller, who must not act on any of that before the read returns.
+func OpenSigned(directory, temporaryDirectory string, key *signing.Key) (*Archive, error) {
 	if info, err := os.Stat(directory); err == nil && !info.IsDir() {
 		return nil, fmt.Errorf(`%q is %w: that is the directory of "backup follow"`, directory, errNotArchive)
 	}
@@ -35,7 +43,7 @@ func Open(directory, temporaryDirectory string) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{directory: directory, temporaryDirectory: temporaryDirectory, openFiles: []*os.File{lock}}
+	a := &Archive{directory: directory, temporaryDirectory: temporaryDirectory, key: key, openFiles: []*os.File{lock}}
 	if err := a.reloadManifest(); err != nil {
 		a.Close()
 		return nil, err
@@ -46,6 +54,9 @@ func Open(directory, temporaryDirectory string) (*Archive, error) {
 func (a *Archive) reloadManifest() (err error) {
 	if a.manifest, err = loadManifest(a.directory); err == nil && len(a.manifest.Periods) == 0 {
 		err = fmt.Errorf("the archive %q is empty, because its follower has not reached the feed yet", a.directory)
+	}
+	if err == nil {
+		err = a.manifest.requireSignatures(a.directory, a.key)
 	}
 	a.segments = nil
 	for periodIndex := range a.manifest.Periods {
@@ -89,21 +100,30 @@ type Verification struct {
 	// KeyCount is that of the newest base.
 	KeyCount    int64 `json:"key_count"`
 	ChangeCount int64 `json:"change_count"`
+	// UnsignedFileCount counts the files from before the first signed one.
+	UnsignedFileCount int `json:"unsigned_file_count,omitempty"`
 }
 
 // Verify reads every file, and returns the errors of all damaged ones. reportProgress is called for each key and change.
 func (a *Archive) Verify(ctx context.Context, reportProgress func(count int)) (result Verification, err error) {
 	result.Status = a.GetStatus()
+	lenient := a.manifest
+	lenient.readsUnsignedFiles = true
+	for _, file := range lenient.listFiles("") {
+		if file.key != a.key {
+			result.UnsignedFileCount++
+		}
+	}
 	for periodIndex, p := range a.manifest.Periods {
 		for _, listed := range p.Bases {
-			file := a.getBaseFile(listed)
+			file := lenient.newBaseFile(a.directory, a.temporaryDirectory, listed)
 			summary, readError := file.visitEntries(ctx, "", func(client.Entry) error {
 				reportProgress(1)
 				return nil
 			})
 			result.KeyCount, err = summary.KeyCount, errors.Join(err, cmp.Or(readError, file.verifyIndex(ctx)))
 		}
-		for _, segment := range a.segments[periodIndex] {
+		for _, segment := range lenient.listSegments(a.directory, periodIndex) {
 			readError := segment.visitChanges(ctx, "", func(Change) error {
 				result.ChangeCount++
 				reportProgress(1)

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"strings"
 
@@ -50,7 +49,7 @@ func getChunkTerm(shard int, key string) []byte {
 
 // readBackup refuses a file that another backup has replaced.
 func (f baseFile) readBackup(content io.Reader, visit func(entry client.Entry, encoded []byte, offset int64) error) (backup.Summary, error) {
-	summary, err := backup.ReadWithOffsets(content, visit)
+	summary, err := backup.ReadWithOffsets(content, f.key, visit)
 	if err == nil && (summary.ClusterID != f.sharding.ClusterID || !summary.StartedAt.Equal(f.SummaryStartedAt)) {
 		err = fmt.Errorf("it is a backup of cluster %q from %s, and not the archive's base", summary.ClusterID, FormatTime(summary.StartedAt))
 	}
@@ -64,24 +63,25 @@ func (f baseFile) addBaseTerms(ctx context.Context, content io.Reader, add addTe
 		return err
 	}
 	defer sorter.Close()
-	var chunk location
+	var chunk []byte
+	var chunkOffset int64
 	chunkShard, lastKeys := 0, make([]string, f.sharding.ShardCount+1)
 	endChunk := func() error {
-		if chunk.size == 0 {
+		if len(chunk) == 0 {
 			return nil
 		}
-		return cmp.Or(ctx.Err(), sorter.Add(chunkShard, client.Entry{Key: lastKeys[chunkShard], Value: chunk.appendTo(nil)}))
+		return cmp.Or(ctx.Err(), sorter.Add(chunkShard, client.Entry{Key: lastKeys[chunkShard], Value: newLocation(chunkOffset, chunk).appendTo(nil)}))
 	}
 	summary, err := f.readBackup(content, func(entry client.Entry, encoded []byte, offset int64) (err error) {
 		shard := f.sharding.GetShard(entry.Key)
 		if entry.Key <= lastKeys[shard] {
 			return fmt.Errorf("the key %q is out of order", entry.Key)
 		}
-		if shard != chunkShard || offset != chunk.offset+int64(chunk.size) || int(chunk.size)+len(encoded) > targetChunkSize {
+		if shard != chunkShard || offset != chunkOffset+int64(len(chunk)) || len(chunk)+len(encoded) > targetChunkSize {
 			err = endChunk()
-			chunk, chunkShard = location{offset: offset}, shard
+			chunk, chunkOffset, chunkShard = chunk[:0], offset, shard
 		}
-		chunk.size, chunk.checksum, lastKeys[shard] = chunk.size+uint32(len(encoded)), crc32.Update(chunk.checksum, checksumTable, encoded), entry.Key
+		chunk, lastKeys[shard] = append(chunk, encoded...), entry.Key
 		return err
 	})
 	if err = cmp.Or(err, endChunk(), sorter.Finish()); err == nil {

@@ -38,8 +38,8 @@ func (a *Archive) catchUp(ctx context.Context, source Source, prefix string) err
 					return err
 				}
 				segment = a.manifest.newSegmentFile("", last.LastSegment+1)
-				segment.path = file.Name()
-				if writer, err = newSegmentWriter(file, segmentHeader{Identity: segment.identity}); err != nil {
+				segment.path, segment.key, segment.isRefused = file.Name(), nil, false
+				if writer, err = newSegmentWriter(file, segmentHeader{Identity: segment.identity}, nil); err != nil {
 					return err
 				}
 			}

@@ -7,11 +7,16 @@ import (
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/cli/tokenfile"
 )
 
 // ClusterSource is the Source of a running cluster.
-type ClusterSource struct{ Cluster bulk.Cluster }
+type ClusterSource struct {
+	Cluster bulk.Cluster
+	// Key signs the bases.
+	Key *signing.Key
+}
 
 // OpenFeed implements Source.
 func (source ClusterSource) OpenFeed(cursor string) (Feed, error) {
@@ -20,7 +25,7 @@ func (source ClusterSource) OpenFeed(cursor string) (Feed, error) {
 
 // CreateBackup implements Source.
 func (source ClusterSource) CreateBackup(ctx context.Context, path string) (backup.Summary, error) {
-	return backup.Create(ctx, source.Cluster, path, false, func(int) {})
+	return backup.Create(ctx, source.Cluster, path, source.Key, false, func(int) {})
 }
 
 // GetNewestWriteTime implements Source.

@@ -17,6 +17,7 @@ import (
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/frames"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -52,6 +53,8 @@ type fakeCluster struct {
 	log     []Change
 	current map[string]Change
 	tokens  []wire.Token
+	// key signs and verifies the archive.
+	key *signing.Key
 	// minCursor is the least cursor that has not expired.
 	minCursor int
 	// beforeShardScan, unless nil, is called for each shard of a backup. feedError fails every read of the feed.
@@ -68,7 +71,7 @@ func newToken(id string, roles wire.Roles, ancestors ...string) wire.Token {
 }
 
 func newFakeCluster() *fakeCluster {
-	return &fakeCluster{current: map[string]Change{}, tokens: []wire.Token{newToken(thief, wire.RoleWrite), newToken(newsroom, wire.RoleWrite), newToken(operator, wire.AllRoles)}}
+	return &fakeCluster{key: newTestKey(1), current: map[string]Change{}, tokens: []wire.Token{newToken(thief, wire.RoleWrite), newToken(newsroom, wire.RoleWrite), newToken(operator, wire.AllRoles)}}
 }
 
 func (c *fakeCluster) applyLocked(update func()) {
@@ -175,7 +178,7 @@ func (c *fakeCluster) CreateBackup(_ context.Context, path string) (backup.Summa
 		c.applyLocked(func() { summary.ShardVersions[shard] = uint64(max(1, len(c.log))) })
 	}
 	document, _ := json.Marshal(summary)
-	_ = output.WriteFrame(append([]byte{'S'}, document...))
+	_ = output.WriteFrame(append([]byte{'S'}, c.key.SignDocument("backup", output.GetDigest(), document)...))
 	return summary, os.WriteFile(path, file.Bytes(), 0o600)
 }
 
@@ -239,7 +242,7 @@ type testArchive struct {
 
 func newTestArchive(t *testing.T) *testArchive {
 	a := &testArchive{fakeCluster: newFakeCluster(), t: t, directory: t.TempDir()}
-	a.options = FollowOptions{Retention: time.Hour, BaseInterval: time.Hour, ReportStatus: func(Status) {}, ReportEvent: func(message string) {
+	a.options = FollowOptions{Key: a.key, Retention: time.Hour, BaseInterval: time.Hour, ReportStatus: func(Status) {}, ReportEvent: func(message string) {
 		a.applyLocked(func() { a.events = append(a.events, message) })
 	}}
 	t.Cleanup(a.stopFollowing)
@@ -277,7 +280,7 @@ func (a *testArchive) causeGap(write func()) {
 }
 
 func (a *testArchive) readArchive(read func(*Archive) error) error {
-	opened, err := Open(a.directory, "")
+	opened, err := OpenSigned(a.directory, "", a.key)
 	if err != nil {
 		return err
 	}

@@ -303,7 +303,7 @@ func TestReadErrorIsNoDamage(t *testing.T) {
 		content := readFiles(t, a.directory)[getSegmentName(2)]
 		for size := range len(content) + 1 {
 			input := io.MultiReader(bytes.NewReader(content[:size]), iotest.ErrReader(&fs.PathError{Op: "read", Err: unix.EIO}))
-			reader, err := newSegmentReader(input, loaded.newSegmentFile("", 2).identity, 0)
+			reader, err := newSegmentReader(input, loaded.newSegmentFile("", 2).dataFile)
 			if err == nil {
 				err = reader.visitChanges(func(Change, []byte, int64) error { return nil })
 			}

@@ -13,6 +13,8 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 )
 
 // minKeysPerRange outweighs the cost of opening an index.
@@ -25,6 +27,11 @@ type dataFile struct {
 	number int
 	// size, unless zero, is the committed size of a segment without an end frame.
 	size int64
+	// digest identifies the frames within a nonzero size.
+	digest []byte
+	// key, unless nil, signs or verifies the file and its index. isRefused means that the file needs a key, and is unsigned.
+	key       *signing.Key
+	isRefused bool
 	// isActive means that the file may still grow, so an index file would be of a later state.
 	isActive bool
 	// addTerms verifies content, and generates its index.
@@ -36,7 +43,11 @@ type dataFile struct {
 }
 
 func (m *manifest) newDataFile(directory, name string, number int) *dataFile {
-	return &dataFile{path: filepath.Join(directory, name), identity: m.ID + "/" + name, number: number}
+	file := &dataFile{path: filepath.Join(directory, name), identity: m.ID + "/" + name, number: number, key: m.key}
+	if m.key != nil && number < m.FirstSignedSegment {
+		file.key, file.isRefused = nil, !m.readsUnsignedFiles
+	}
+	return file
 }
 
 // readSection passes the file at path to read, unless there is a replacement. A size of zero selects all of it.
@@ -59,7 +70,11 @@ func readSection(path string, size int64, replacement *io.SectionReader, read fu
 
 // readContent adds the file's name to an error.
 func (f *dataFile) readContent(read func(*io.SectionReader) error) error {
-	if err := readSection(f.path, f.size, f.temporary, read); err != nil {
+	err := signing.ErrUnsigned
+	if !f.isRefused {
+		err = readSection(f.path, f.size, f.temporary, read)
+	}
+	if err != nil {
 		return fmt.Errorf("read %q: %w", f.path, err)
 	}
 	return nil
@@ -67,7 +82,7 @@ func (f *dataFile) readContent(read func(*io.SectionReader) error) error {
 
 func (f *dataFile) writeIndex(ctx context.Context, output io.Writer) error {
 	return f.readContent(func(content *io.SectionReader) error {
-		return writeIndex(output, f.identity, func(add addTermFunc) error { return f.addTerms(ctx, content, add) })
+		return writeIndex(output, f.identity, f.key, func(add addTermFunc) error { return f.addTerms(ctx, content, add) })
 	})
 }
 
@@ -85,10 +100,13 @@ func (f *dataFile) readIndexed(ctx context.Context, read func(content io.ReaderA
 }
 
 // lookUpKeys calls lookUp for each index below keyCount, concurrently for a few ranges of them. If there is no index
-// file, it builds the index in memory, and keeps that of the active segment.
+// file with a needed signature, it builds the index in memory, and keeps that of the active segment.
 func (f *dataFile) lookUpKeys(ctx context.Context, keyCount int, lookUp func(content io.ReaderAt, terms *index, keyIndex int) error) error {
 	built := f.temporaryIndex
-	if built == nil && !f.hasIndexFile() {
+	if built == nil && f.key != nil && f.hasIndexFile() {
+		built, _ = loadSignedIndex(f.path+indexSuffix, f.key) // The content has a signature of its own.
+	}
+	if built == nil && (f.key != nil || !f.hasIndexFile()) {
 		var buffer bytes.Buffer
 		if err := f.writeIndex(ctx, &buffer); err != nil {
 			return err
@@ -124,7 +142,11 @@ func (f *dataFile) verifyIndex(ctx context.Context) error {
 	if !f.hasIndexFile() {
 		return nil
 	}
-	if err := readSection(f.path+indexSuffix, 0, nil, verifyIndexChecksum); err != nil {
+	err := readSection(f.path+indexSuffix, 0, nil, verifyIndexChecksum)
+	if err == nil && f.key != nil {
+		_, err = loadSignedIndex(f.path+indexSuffix, f.key)
+	}
+	if err != nil {
 		return fmt.Errorf("read %q: %w", f.path, newIndexError(err))
 	}
 	return f.readIndexed(ctx, func(io.ReaderAt, *index) error { return nil })

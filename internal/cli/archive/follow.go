@@ -17,6 +17,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/frames"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 )
 
 const (
@@ -47,6 +48,8 @@ type FollowOptions struct {
 	BaseInterval time.Duration
 	// StartsWithBase writes a base at once, even if none is due.
 	StartsWithBase bool
+	// Key signs the archive, and must be the one that signs the bases of the Source.
+	Key *signing.Key
 	// ReportStatus is called about once a second, and ReportEvent for each base, gap and error that does not end Follow.
 	ReportStatus func(Status)
 	ReportEvent  func(message string)
@@ -159,7 +162,7 @@ func (f *follower) runSession(ctx context.Context) error {
 	if err := f.renewClaim(); err != nil {
 		return err
 	}
-	s, err := openStore(f.directory, f.clock, f.ReportEvent)
+	s, err := openStore(f.directory, f.clock, f.Key, f.ReportEvent)
 	if err != nil {
 		return err
 	}
@@ -343,7 +346,8 @@ func (f *follower) writeDueBase(ctx context.Context, s *store) error {
 	usable := slices.DeleteFunc(current.listBaseRanges(f.directory, last, current.UnusableFiles), func(candidate baseRange) bool {
 		return !candidate.reachesEnd || candidate.FinishedAt.After(f.clock.getTime().Add(clockTolerance))
 	})
-	isDue := len(usable) == 0 || current.BaseError != "" || last.CompleteUntil.Sub(usable[len(usable)-1].FinishedAt) >= f.BaseInterval
+	isDue := len(usable) == 0 || usable[len(usable)-1].Segment < current.FirstSignedSegment ||
+		current.BaseError != "" || last.CompleteUntil.Sub(usable[len(usable)-1].FinishedAt) >= f.BaseInterval
 	if time.Now().Before(f.nextBaseAttemptAt) || !isDue && !f.isBaseRequested.Load() {
 		return nil
 	}

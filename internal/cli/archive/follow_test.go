@@ -330,7 +330,7 @@ func TestSummaryBoundsWriteIDsThatWereNotChecked(t *testing.T) {
 		a.stopFollowing()
 		checkedAt := a.getStatus().CompleteUntil
 		a.write(newsroom, "key", "unchecked")
-		s, err := openStore(a.directory, nil, a.options.ReportEvent)
+		s, err := openStore(a.directory, nil, a.key, a.options.ReportEvent)
 		requireNoError(t, err)
 		requireNoError(t, s.resumeActiveSegment())
 		defer s.close()

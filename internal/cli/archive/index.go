@@ -15,9 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/frames"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 )
 
-// An index is an SSTable and its SHA-256 hash, which also covers the footer. The first byte of a term gives its kind.
+// An index is an SSTable, an optional signature with signedIndexMagic, and the SHA-256 hash of all that.
+// The first byte of a term gives its kind.
 const (
 	// identityTerm has the archive's ID and the name of the indexed file.
 	identityTerm = "a"
@@ -35,25 +37,39 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // location is a range of a file. It has a checksum of its own, because that of a frame needs all earlier frames.
 type location struct {
-	offset         int64
-	size, checksum uint32
+	offset int64
+	size   uint32
+	// checksum is the start of a SHA-256 hash, so an index's signature covers the range. An index of format version 1 has a CRC.
+	checksum [locationChecksumSize]byte
+	isCRC    bool
 }
 
-const encodedLocationSize = 16
+const locationRangeSize, locationChecksumSize = 12, 16
 
 func newLocation(offset int64, data []byte) location {
-	return location{offset: offset, size: uint32(len(data)), checksum: crc32.Checksum(data, checksumTable)}
+	digest := sha256.Sum256(data)
+	return location{offset: offset, size: uint32(len(data)), checksum: [locationChecksumSize]byte(digest[:])}
 }
 
 func (l location) appendTo(buffer []byte) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(l.offset)), l.size), l.checksum)
+	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(l.offset)), l.size), l.checksum[:]...)
 }
 
 func decodeLocation(data []byte) (location, error) {
-	if len(data) != encodedLocationSize || binary.BigEndian.Uint32(data[8:]) > frames.MaxSize {
+	checksumSize := len(data) - locationRangeSize
+	if checksumSize != locationChecksumSize && checksumSize != crc32.Size || binary.BigEndian.Uint32(data[8:]) > frames.MaxSize {
 		return location{}, errors.New("the index has an invalid location")
 	}
-	return location{int64(binary.BigEndian.Uint64(data)), binary.BigEndian.Uint32(data[8:]), binary.BigEndian.Uint32(data[12:])}, nil
+	decoded := location{offset: int64(binary.BigEndian.Uint64(data)), size: binary.BigEndian.Uint32(data[8:]), isCRC: checksumSize == crc32.Size}
+	copy(decoded.checksum[:], data[locationRangeSize:])
+	return decoded, nil
+}
+
+func (l location) hasContent(data []byte) bool {
+	if l.isCRC {
+		return crc32.Checksum(data, checksumTable) == binary.BigEndian.Uint32(l.checksum[:])
+	}
+	return newLocation(l.offset, data) == l
 }
 
 func (l location) readFrom(file io.ReaderAt) ([]byte, error) {
@@ -63,7 +79,7 @@ func (l location) readFrom(file io.ReaderAt) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if newLocation(l.offset, data) != l {
+	if !l.hasContent(data) {
 		return nil, fmt.Errorf("at byte %d: %w: the checksum does not match", l.offset, frames.ErrDamaged)
 	}
 	return data, nil
@@ -82,7 +98,7 @@ func (t tableOutput) Write(data []byte) error {
 func (t tableOutput) Finish() error { return t.output.Flush() }
 func (tableOutput) Abort()          {}
 
-func writeIndex(output io.Writer, identity string, addTerms func(addTermFunc) error) error {
+func writeIndex(output io.Writer, identity string, key *signing.Key, addTerms func(addTermFunc) error) error {
 	digest := sha256.New()
 	table := sstable.NewWriter(tableOutput{bufio.NewWriterSize(io.MultiWriter(output, digest), 1<<20)}, sstable.WriterOptions{TableFormat: sstable.TableFormatPebblev2})
 	err := table.Set([]byte(identityTerm), []byte(identity))
@@ -91,6 +107,9 @@ func writeIndex(output io.Writer, identity string, addTerms func(addTermFunc) er
 	}
 	if closeError := table.Close(); err == nil {
 		err = closeError
+	}
+	if signature := key.SignMessage(indexPurpose, digest.Sum(nil)); err == nil && signature != nil {
+		_, err = io.MultiWriter(output, digest).Write(append(signature, signedIndexMagic...))
 	}
 	if err == nil {
 		_, err = output.Write(digest.Sum(nil))
@@ -119,7 +138,7 @@ func (t tableInput) ReadAt(_ context.Context, buffer []byte, offset int64) error
 }
 
 func (tableInput) Close() error  { return nil }
-func (t tableInput) Size() int64 { return t.file.Size() - sha256.Size }
+func (t tableInput) Size() int64 { return t.file.Size() }
 
 func (t tableInput) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
 	return new(objstorage.MakeNoopReadHandle(t))
@@ -132,7 +151,8 @@ type index struct {
 }
 
 func openIndex(file *io.SectionReader, identity string) (*index, error) {
-	table, err := sstable.NewReader(context.Background(), tableInput{file}, sstable.ReaderOptions{})
+	tableFile, _ := splitIndex(file)
+	table, err := sstable.NewReader(context.Background(), tableInput{tableFile}, sstable.ReaderOptions{})
 	if err != nil {
 		return nil, err
 	}

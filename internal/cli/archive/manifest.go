@@ -7,6 +7,7 @@
 package archive
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -21,11 +22,13 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 const (
-	formatVersion = 1
+	// Version 2 has signatures.
+	formatVersion = 2
 	// manifestName sorts before the other names, so a program that copies files in order gets all that the manifest lists.
 	manifestName  = "archive.json"
 	indexSuffix   = ".index"
@@ -61,6 +64,14 @@ type manifest struct {
 	// ArchivedCount counts all changes so far, also the pruned ones.
 	ArchivedCount int64 `json:"archived_count"`
 	IsPruned      bool  `json:"is_pruned,omitempty"`
+	// FirstSignedSegment is the least number of a file for which the manifest's signer vouches.
+	FirstSignedSegment int `json:"first_signed_segment"`
+
+	// loadedContent is the JSON in the file, with its signature.
+	loadedContent []byte
+	// key, unless nil, signs or verifies the files. Those before FirstSignedSegment are then refused, unless readsUnsignedFiles is set.
+	key                *signing.Key
+	readsUnsignedFiles bool
 }
 
 // period is an uninterrupted part of the feed. It has every change that was acknowledged from StartedAt to CompleteUntil.
@@ -74,8 +85,10 @@ type period struct {
 	FirstSegment  int         `json:"first_segment"`
 	LastSegment   int         `json:"last_segment"`
 	// LastSize is the committed size of LastSegment. The other segments have an end frame.
-	LastSize int64  `json:"last_size"`
-	Bases    []base `json:"bases"`
+	LastSize int64 `json:"last_size"`
+	// LastDigest identifies the frames within LastSize.
+	LastDigest []byte `json:"last_digest,omitempty"`
+	Bases      []base `json:"bases"`
 	// EndCause says why the feed could not be continued.
 	EndCause string `json:"end_cause,omitempty"`
 }
@@ -148,42 +161,47 @@ type checksummedDocument struct {
 	Content  json.RawMessage `json:"content"`
 }
 
-func encodeDocument(content []byte) []byte {
+func encodeDocument(format int, content []byte) []byte {
 	checksum := sha256.Sum256(content)
-	return fmt.Appendf(nil, `{"shiftkv_archive":%d,"sha256":"%s","content":%s}`+"\n", formatVersion, hex.EncodeToString(checksum[:]), content)
+	return fmt.Appendf(nil, `{"shiftkv_archive":%d,"sha256":"%s","content":%s}`+"\n", format, hex.EncodeToString(checksum[:]), content)
 }
 
-func saveDocument(path string, document any) error {
+func saveDocument(path string, document any) error { return saveSignedDocument(path, document, nil) }
+
+func saveSignedDocument(path string, document any, key *signing.Key) error {
 	content, err := json.Marshal(document)
 	if err != nil {
 		return err
 	}
-	return replaceFile(path, func(output io.Writer) error {
-		_, err := output.Write(encodeDocument(content))
-		return err
-	})
+	return copyToFile(path, bytes.NewReader(encodeDocument(formatVersion, key.SignDocument(manifestPurpose, nil, content))))
 }
 
 func loadDocument(path string, document any) error {
+	_, err := loadDocumentContent(path, document)
+	return err
+}
+
+// loadDocumentContent also returns the JSON of document.
+func loadDocumentContent(path string, document any) ([]byte, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var outer checksummedDocument
 	err = json.Unmarshal(data, &outer)
 	if err == nil && outer.Format > formatVersion {
-		return fmt.Errorf("%q has format version %d, and this program reads only version %d", path, outer.Format, formatVersion)
+		return nil, fmt.Errorf("%q has format version %d, and this program reads only versions up to %d", path, outer.Format, formatVersion)
 	}
-	if err != nil || string(encodeDocument(outer.Content)) != string(data) || json.Unmarshal(outer.Content, document) != nil {
-		return fmt.Errorf("%q is damaged: the checksum does not match", path)
+	if err != nil || string(encodeDocument(max(1, outer.Format), outer.Content)) != string(data) || json.Unmarshal(outer.Content, document) != nil {
+		return nil, fmt.Errorf("%q is damaged: the checksum does not match", path)
 	}
-	return nil
+	return outer.Content, nil
 }
 
 var errNotArchive = errors.New("not a shiftkv archive")
 
 func loadManifest(directory string) (loaded manifest, err error) {
-	if err = loadDocument(filepath.Join(directory, manifestName), &loaded); errors.Is(err, fs.ErrNotExist) {
+	if loaded.loadedContent, err = loadDocumentContent(filepath.Join(directory, manifestName), &loaded); errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%q is %w: it has no %s", directory, errNotArchive, manifestName)
 	}
 	if err == nil && !loaded.AreTimesChecked {

@@ -26,7 +26,7 @@ func BenchmarkLargeArchive(b *testing.B) {
 	for index := range keyCount {
 		a.addChange(Change{Key: getKey(index), Value: value, TokenID: newsroom})
 	}
-	a.options = FollowOptions{Retention: time.Hour, BaseInterval: time.Hour, ReportStatus: func(Status) {}, ReportEvent: func(string) {}}
+	a.options = FollowOptions{Key: a.key, Retention: time.Hour, BaseInterval: time.Hour, ReportStatus: func(Status) {}, ReportEvent: func(string) {}}
 	waitForStatus := func(isMet func(Status) bool) {
 		for status := (Status{}); !isMet(status); status, _ = ReadStatus(a.directory) {
 			time.Sleep(10 * time.Millisecond)

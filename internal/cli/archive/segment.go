@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/frames"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 )
 
@@ -84,21 +86,22 @@ type segmentWriter struct {
 	output      *frames.Writer
 	frame       []byte
 	changeCount int
+	key         *signing.Key
 }
 
-func newSegmentWriter(file *os.File, header segmentHeader) (*segmentWriter, error) {
+func newSegmentWriter(file *os.File, header segmentHeader, key *signing.Key) (*segmentWriter, error) {
 	document, _ := json.Marshal(header) // Strings and the times of a cluster always encode.
 	output, err := frames.NewWriter(file, []byte(segmentMagic))
 	if err == nil {
-		err = output.WriteFrame(append([]byte{headerFrame}, document...))
+		err = output.WriteFrame(append([]byte{headerFrame}, key.SignDocument(segmentHeaderPurpose, nil, document)...))
 	}
-	return &segmentWriter{file: file, output: output, frame: []byte{changesFrame}}, err
+	return &segmentWriter{file: file, output: output, frame: []byte{changesFrame}, key: key}, err
 }
 
-// resumeSegment verifies the first size bytes of file, and discards the rest.
-func resumeSegment(file *os.File, identity string, size int64) (*segmentWriter, error) {
-	writer := &segmentWriter{file: file, frame: []byte{changesFrame}}
-	reader, err := newSegmentReader(io.NewSectionReader(file, 0, size), identity, size)
+// resumeSegment verifies the part of file that expected describes, and discards the rest.
+func resumeSegment(file *os.File, expected *dataFile) (*segmentWriter, error) {
+	writer, size := &segmentWriter{file: file, frame: []byte{changesFrame}, key: expected.key}, expected.size
+	reader, err := newSegmentReader(io.NewSectionReader(file, 0, size), expected)
 	if err == nil {
 		err = reader.visitChanges(func(Change, []byte, int64) error {
 			writer.changeCount++
@@ -141,7 +144,7 @@ func (w *segmentWriter) writeEnd() error {
 	if err := w.flushFrame(); err != nil {
 		return err
 	}
-	return w.output.WriteFrame([]byte{endFrame})
+	return w.output.WriteFrame(append([]byte{endFrame}, w.key.SignMessage(segmentEndPurpose, w.output.GetDigest())...))
 }
 
 // segmentReader verifies a segment as it reads.
@@ -149,13 +152,13 @@ type segmentReader struct {
 	header   segmentHeader
 	buffered *bufio.Reader
 	input    *frames.Reader
-	// size is zero for a segment with an end frame.
-	size int64
+	// expected has a size of zero for a segment with an end frame.
+	expected *dataFile
 }
 
-func newSegmentReader(file io.Reader, identity string, size int64) (*segmentReader, error) {
+func newSegmentReader(file io.Reader, expected *dataFile) (*segmentReader, error) {
 	buffered := bufio.NewReader(file)
-	reader := &segmentReader{buffered: buffered, input: frames.NewReader(buffered, len(segmentMagic)), size: size}
+	reader := &segmentReader{buffered: buffered, input: frames.NewReader(buffered, len(segmentMagic)), expected: expected}
 	magic := make([]byte, len(segmentMagic))
 	if _, err := io.ReadFull(buffered, magic); frames.IsReadError(err) {
 		return nil, err
@@ -166,24 +169,25 @@ func newSegmentReader(file io.Reader, identity string, size int64) (*segmentRead
 	if err != nil {
 		return nil, err
 	}
-	if len(frame) == 0 || frame[0] != headerFrame || json.Unmarshal(frame[1:], &reader.header) != nil || reader.header.Identity != identity {
-		return nil, fmt.Errorf("%w: the segment is %q, and must be %q", frames.ErrDamaged, reader.header.Identity, identity)
+	if len(frame) == 0 || frame[0] != headerFrame || json.Unmarshal(frame[1:], &reader.header) != nil || reader.header.Identity != expected.identity {
+		return nil, fmt.Errorf("%w: the segment is %q, and must be %q", frames.ErrDamaged, reader.header.Identity, expected.identity)
 	}
-	return reader, nil
+	return reader, expected.key.VerifyDocument(segmentHeaderPurpose, nil, frame[1:])
 }
 
 // visitChanges passes each change to visit, with its encoding and its offset in the file.
 func (r *segmentReader) visitChanges(visit func(change Change, encoded []byte, offset int64) error) error {
-	for r.input.GetOffset() != r.size {
+	for r.input.GetOffset() != r.expected.size {
+		digest := r.input.GetDigest()
 		frame, frameOffset, err := r.input.ReadFrame()
 		switch {
 		case err != nil:
 			return fmt.Errorf("at byte %d: %w", r.input.GetOffset(), err)
-		case string(frame) == string(endFrame) && r.size == 0:
+		case len(frame) > 0 && frame[0] == endFrame && r.expected.size == 0:
 			if _, err := r.buffered.ReadByte(); !errors.Is(err, io.EOF) {
 				return cmp.Or(err, fmt.Errorf("%w: the file continues after its end", frames.ErrDamaged))
 			}
-			return nil
+			return r.expected.key.VerifyMessage(segmentEndPurpose, digest, frame[1:])
 		case len(frame) == 0 || frame[0] != changesFrame:
 			return fmt.Errorf("%w: the type of the frame at byte %d is unknown", frames.ErrDamaged, frameOffset)
 		}
@@ -198,6 +202,9 @@ func (r *segmentReader) visitChanges(visit func(change Change, encoded []byte, o
 			}
 			start = end
 		}
+	}
+	if r.expected.key != nil && !bytes.Equal(r.input.GetDigest(), r.expected.digest) {
+		return signing.ErrInvalid
 	}
 	return nil
 }

@@ -29,7 +29,7 @@ func (m *manifest) listSegments(directory string, periodIndex int) (segments []s
 	for number := p.FirstSegment; number <= p.LastSegment; number++ {
 		file := m.newSegmentFile(directory, number)
 		if number == p.LastSegment {
-			file.size, file.isActive = p.LastSize, p.EndCause == ""
+			file.size, file.digest, file.isActive = p.LastSize, p.LastDigest, p.EndCause == ""
 		}
 		segments = append(segments, file)
 	}
@@ -56,7 +56,7 @@ func (f segmentFile) addSegmentTerms(ctx context.Context, content io.Reader, add
 	}
 	var items []item
 	var newest time.Time
-	reader, err := newSegmentReader(content, f.identity, f.size)
+	reader, err := newSegmentReader(content, f.dataFile)
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (f segmentFile) addSegmentTerms(ctx context.Context, content io.Reader, add
 // readHeader reads only the first frame.
 func (f segmentFile) readHeader() (header segmentHeader, err error) {
 	err = f.readContent(func(content *io.SectionReader) error {
-		reader, err := newSegmentReader(content, f.identity, f.size)
+		reader, err := newSegmentReader(content, f.dataFile)
 		if err == nil {
 			header = reader.header
 		}
@@ -109,7 +109,7 @@ func (f segmentFile) visitChanges(ctx context.Context, prefix string, visit func
 		})
 	}
 	return f.readContent(func(content *io.SectionReader) error {
-		reader, err := newSegmentReader(content, f.identity, f.size)
+		reader, err := newSegmentReader(content, f.dataFile)
 		if err != nil {
 			return err
 		}

@@ -132,6 +132,12 @@ func (r stateReader) replaySegments(ctx context.Context, start base, apply func(
 		if !r.isNewest && header.AreTimesChecked && header.CompleteUntil.After(r.instant.Add(maxCommitDelay)) {
 			break
 		}
+		// A signature fails only after the changes were applied, so a segment that may be omitted is verified first.
+		isOptional := !r.isNewest && !r.instant.After(r.manifest.findSegmentStart(r.directory, p, segment.number))
+		if err == nil && isOptional && r.key != nil {
+			err = segment.verifyContent(ctx)
+			isOptional = err != nil
+		}
 		var applyError error
 		if err == nil {
 			err = segment.visitChanges(ctx, r.prefix, func(change Change) error {
@@ -144,7 +150,7 @@ func (r stateReader) replaySegments(ctx context.Context, start base, apply func(
 		if err == nil {
 			continue
 		}
-		if applyError != nil || ctx.Err() != nil || r.isNewest || r.instant.After(r.manifest.findSegmentStart(r.directory, p, segment.number)) {
+		if applyError != nil || ctx.Err() != nil || !isOptional {
 			return err
 		}
 		break // The earlier segments have every change that was acknowledged until the point in time.

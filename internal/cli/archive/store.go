@@ -17,6 +17,7 @@ import (
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/frames"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
@@ -40,8 +41,11 @@ type store struct {
 }
 
 // openStore continues the manifest of a directory that the caller has claimed. clock is nil at the follower's start.
-func openStore(directory string, clock *referenceClock, reportEvent func(string)) (*store, error) {
+func openStore(directory string, clock *referenceClock, key *signing.Key, reportEvent func(string)) (*store, error) {
 	loaded, err := loadManifest(directory)
+	if err == nil {
+		err = loaded.startSigning(directory, key, reportEvent)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -57,6 +61,7 @@ func openStore(directory string, clock *referenceClock, reportEvent func(string)
 func (s *store) resumeActiveSegment() error {
 	last := s.pending.getLastPeriod()
 	segment := s.pending.newSegmentFile(s.directory, last.LastSegment)
+	segment.size, segment.digest = last.LastSize, last.LastDigest
 	// A copy of a running archive can have an index of a later state than its manifest.
 	if err := removeFile(segment.path + indexSuffix); err != nil {
 		return err
@@ -65,7 +70,7 @@ func (s *store) resumeActiveSegment() error {
 	if err != nil {
 		return err
 	}
-	if s.active, err = resumeSegment(file, segment.identity, last.LastSize); err != nil {
+	if s.active, err = resumeSegment(file, segment.dataFile); err != nil {
 		s.active = nil
 		return errors.Join(fmt.Errorf("read %q: %w", segment.path, err), file.Close())
 	}
@@ -117,7 +122,7 @@ func (s *store) checkOpenFiles() error {
 		return err
 	}
 	segment := s.pending.newSegmentFile(s.directory, s.pending.getLastPeriod().LastSegment)
-	segment.size = s.active.output.GetOffset()
+	segment.size, segment.digest = s.active.output.GetOffset(), s.active.output.GetDigest()
 	switch info, err := os.Stat(segment.path); {
 	case frames.IsReadError(err):
 		return err
@@ -143,14 +148,14 @@ func (s *store) commitLocked() error {
 			if err := s.active.file.Sync(); err != nil {
 				return err
 			}
-			last.LastSize = s.active.output.GetOffset()
+			last.LastSize, last.LastDigest = s.active.output.GetOffset(), s.active.output.GetDigest()
 		}
 	}
 	return s.saveManifest(s.pending)
 }
 
 func (s *store) saveManifest(saved manifest) error {
-	err := saveDocument(filepath.Join(s.directory, manifestName), saved)
+	err := saveSignedDocument(filepath.Join(s.directory, manifestName), saved, saved.key)
 	if err == nil {
 		s.committed = saved.clone()
 	}
@@ -229,7 +234,7 @@ func (s *store) createSegment(number int) error {
 	if err != nil {
 		return err
 	}
-	s.active, err = newSegmentWriter(file, segmentHeader{Identity: segment.identity, CompleteUntil: last.CompleteUntil, AreTimesChecked: true})
+	s.active, err = newSegmentWriter(file, segmentHeader{Identity: segment.identity, CompleteUntil: last.CompleteUntil, AreTimesChecked: true}, segment.key)
 	if err = errors.Join(err, config.SyncParentDirectory(segment.path)); err != nil {
 		return err
 	}

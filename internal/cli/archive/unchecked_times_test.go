@@ -24,6 +24,7 @@ func runUncheckedTest(t *testing.T, test func(t *testing.T, w *uncheckedWriter))
 		w := &uncheckedWriter{faultyArchive: a, manifest: manifest{
 			ID: "unchecked", ClusterID: testSharding.ClusterID, ShardCount: testSharding.ShardCount, Periods: []period{{StartedAt: time.Now(), FirstSegment: 1}},
 		}}
+		w.key = nil
 		w.writeBase(time.Now())
 		test(t, w)
 	})
@@ -42,7 +43,7 @@ func (w *uncheckedWriter) writeBase(finishedAt time.Time) {
 	file, err := os.Create(segment.path)
 	requireNoError(w.t, err)
 	w.t.Cleanup(func() { _ = file.Close() })
-	w.active, err = newSegmentWriter(file, segmentHeader{Identity: segment.identity, CompleteUntil: getLaterTime(last.StartedAt, last.CompleteUntil)})
+	w.active, err = newSegmentWriter(file, segmentHeader{Identity: segment.identity, CompleteUntil: getLaterTime(last.StartedAt, last.CompleteUntil)}, nil)
 	requireNoError(w.t, err)
 	summary, err := w.CreateBackup(w.t.Context(), w.getPath(getBaseName(last.LastSegment)))
 	requireNoError(w.t, err)
@@ -56,7 +57,8 @@ func (w *uncheckedWriter) commitAfterMinute() {
 	var cursor wire.FeedCursor
 	for _, shard := range testSharding.ListShards() {
 		cursor.Shards = append(cursor.Shards, wire.ShardCursor{
-			Shard: wire.ShardID(shard), CompleteUntil: wire.NewTimestamp(w.getClusterTime()), CompleteVersion: wire.Version(len(w.log)),
+			Shard: wire.ShardID(shard), Position: wire.ChangePosition{Generation: 1},
+			CompleteUntil: wire.NewTimestamp(w.getClusterTime()), CompleteVersion: wire.Version(len(w.log)),
 		})
 	}
 	last := w.manifest.getLastPeriod()

@@ -11,12 +11,13 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
-// Create writes a backup of every key to path, atomically and durably. reportProgress receives key counts.
+// Create writes a backup of every key to path, atomically and durably, and signs it with key. reportProgress receives key counts.
 // Without mayReplaceAny, it keeps an earlier backup that the new one is no substitute for.
-func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAny bool, reportProgress func(keyCount int)) (Summary, error) {
+func Create(ctx context.Context, cluster bulk.Cluster, path string, key *signing.Key, mayReplaceAny bool, reportProgress func(keyCount int)) (Summary, error) {
 	if err := errors.Join(CheckTokenPrefix(cluster), checkReplaceable(path)); err != nil {
 		return Summary{}, err
 	}
@@ -40,6 +41,7 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAn
 	if err != nil {
 		return Summary{}, err
 	}
+	output.key = key
 	output.summary = Summary{ClusterID: cluster.Sharding.ClusterID, StartedAt: time.Now().UTC(), Generation: getMaxGeneration(states)}
 	output.summary.Predecessors = cluster.Sharding.GetPredecessors()
 	if err := scanShards(ctx, cluster, output, reportProgress); err != nil {

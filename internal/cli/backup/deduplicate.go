@@ -9,19 +9,20 @@ import (
 	"path/filepath"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 )
 
 const deduplicationMemorySize = 256 << 20
 
 // removeOverwrittenEntries rewrites the salvaged backup in file with only the last entry of each key, and returns the finished writer.
-func removeOverwrittenEntries(ctx context.Context, file *os.File) (*writer, error) {
+func removeOverwrittenEntries(ctx context.Context, file *os.File, key *signing.Key) (*writer, error) {
 	sorter, err := shardsort.New(shardsort.Config{ShardCount: 1, MemorySize: deduplicationMemorySize, TemporaryDirectory: filepath.Dir(file.Name())})
 	if err != nil {
 		return nil, err
 	}
 	defer sorter.Close()
-	summary, err := Read(io.NewSectionReader(file, 0, math.MaxInt64), func(entry entrycodec.Entry) error { return cmp.Or(ctx.Err(), sorter.Add(1, entry)) })
+	summary, err := ReadSigned(io.NewSectionReader(file, 0, math.MaxInt64), key, func(entry entrycodec.Entry) error { return cmp.Or(ctx.Err(), sorter.Add(1, entry)) })
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +39,7 @@ func removeOverwrittenEntries(ctx context.Context, file *os.File) (*writer, erro
 		return nil, err
 	}
 	summary.KeyCount, summary.ByteCount = 0, 0
-	output.summary = summary
+	output.summary, output.key = summary, key
 	for {
 		entry, addedCount, err := reader.ReadEntry()
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/frames"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -24,6 +25,8 @@ const (
 	// maxFrameSize leaves room for the largest entry, which is added to a frame below targetFrameSize.
 	targetFrameSize = 1 << 20
 	maxFrameSize    = frames.MaxSize
+
+	signaturePurpose = "backup"
 )
 
 // The first byte of a frame.
@@ -78,6 +81,7 @@ type writer struct {
 	output  *frames.Writer
 	frame   []byte
 	summary Summary
+	key     *signing.Key
 }
 
 func newWriter(output io.Writer) (*writer, error) {
@@ -109,7 +113,10 @@ func (w *writer) finish() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(w.writeFrame(w.frame), w.writeFrame(append([]byte{summaryFrame}, document...)))
+	if err := w.writeFrame(w.frame); err != nil {
+		return err
+	}
+	return w.writeFrame(append([]byte{summaryFrame}, w.key.SignDocument(signaturePurpose, w.output.GetDigest(), document)...))
 }
 
 var errNotBackup = errors.New("the file is not a shiftkv backup")
@@ -128,13 +135,18 @@ func isTruncation(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
-// Read passes every entry of a backup to visit. The file is complete and intact only if Read returns no error.
+// Read is ReadSigned without a check of the signature.
 func Read(file io.Reader, visit func(entrycodec.Entry) error) (Summary, error) {
-	return ReadWithOffsets(file, func(entry entrycodec.Entry, _ []byte, _ int64) error { return visit(entry) })
+	return ReadSigned(file, nil, visit)
 }
 
-// ReadWithOffsets is Read, and also passes each entry's encoding and its offset in the file.
-func ReadWithOffsets(file io.Reader, visit func(entry entrycodec.Entry, encoded []byte, offset int64) error) (Summary, error) {
+// ReadSigned passes every entry of a backup to visit. The file is complete, intact and signed by key only if there is no error.
+func ReadSigned(file io.Reader, key *signing.Key, visit func(entrycodec.Entry) error) (Summary, error) {
+	return ReadWithOffsets(file, key, func(entry entrycodec.Entry, _ []byte, _ int64) error { return visit(entry) })
+}
+
+// ReadWithOffsets is ReadSigned, and also passes each entry's encoding and its offset in the file.
+func ReadWithOffsets(file io.Reader, key *signing.Key, visit func(entry entrycodec.Entry, encoded []byte, offset int64) error) (Summary, error) {
 	input := bufio.NewReader(file)
 	framed := frames.NewReader(input, len(magic)+1)
 	version, err := readHeader(input)
@@ -149,11 +161,15 @@ func ReadWithOffsets(file io.Reader, visit func(entry entrycodec.Entry, encoded 
 		counted.Salvage = new(SalvageReport)
 	}
 	for frameNumber := 1; ; frameNumber++ {
+		digest := framed.GetDigest()
 		frame, frameOffset, err := readFrame(framed)
 		if err != nil {
 			return Summary{}, fmt.Errorf("frame %d, after %d keys: %w", frameNumber, counted.KeyCount, err)
 		}
 		if frame[0] == summaryFrame {
+			if err := key.VerifyDocument(signaturePurpose, digest, frame[1:]); err != nil {
+				return Summary{}, err
+			}
 			return readSummary(frame[1:], counted, input)
 		}
 		if frame[0] == lossesFrame {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -44,6 +45,8 @@ type Survivors struct {
 	// FallbackPath, unless empty, names an earlier backup that supplies the unreadable keys.
 	FallbackPath string
 	Preference   Preference
+	// SigningKey signs the result, and FallbackKey verifies the fallback.
+	SigningKey, FallbackKey *signing.Key
 }
 
 // salvagedShard is what the scan of one shard has found.
@@ -84,11 +87,12 @@ func CreateFromSurvivors(ctx context.Context, survivors Survivors, path string) 
 	if job.output, err = newVersionedWriter(file, salvagedFormatVersion); err != nil {
 		return Summary{}, err
 	}
+	job.output.key = survivors.SigningKey
 	if err := job.writeBackup(ctx, path); err != nil {
 		return Summary{}, err
 	}
 	if report := job.output.summary.Salvage; report.FallbackKeyCount > 0 && slices.ContainsFunc(report.Losses, func(loss Loss) bool { return loss.Cause == causeRestoring }) {
-		if job.output, err = removeOverwrittenEntries(ctx, file.File); err != nil {
+		if job.output, err = removeOverwrittenEntries(ctx, file.File, survivors.SigningKey); err != nil {
 			return Summary{}, err
 		}
 	}
@@ -168,7 +172,7 @@ func (job *salvager) readFallback(ctx context.Context, visit func(entrycodec.Ent
 		return Summary{}, err
 	}
 	defer func() { _ = file.Close() }() // It was only read.
-	summary, err := Read(file, func(entry entrycodec.Entry) error { return cmp.Or(ctx.Err(), visit(entry)) })
+	summary, err := ReadSigned(file, job.FallbackKey, func(entry entrycodec.Entry) error { return cmp.Or(ctx.Err(), visit(entry)) })
 	if err == nil && summary.Salvage != nil {
 		err = errors.New("it is a salvaged backup, and must be a complete one")
 	}

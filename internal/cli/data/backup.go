@@ -16,6 +16,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -44,14 +45,19 @@ backup in FILE stays, the new one is saved as FILE.unversioned, and the exit cod
 	}
 	flags := addBulkFlags(command)
 	flags.addParallelFlags(command)
+	signing.AddSigningFlag(command)
 	mayReplaceAny := command.Flags().Bool("overwrite", false, "replace FILE even if it is a backup of another cluster, or of over twice as many keys")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if arguments[0] == "-" {
 			return errors.New("a backup cannot go to standard output, because it is written atomically; name a file")
 		}
 		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
+			key, err := signing.LoadSigningKey(command)
+			if err != nil {
+				return err
+			}
 			progress := startProgress(command, "saving", -1)
-			summary, err := backup.Create(ctx, cluster, arguments[0], *mayReplaceAny, progress.addCount)
+			summary, err := backup.Create(ctx, cluster, arguments[0], key, *mayReplaceAny, progress.addCount)
 			progress.stopDrawing()
 			if err != nil {
 				return fmt.Errorf("create backup: %w", err)
@@ -74,11 +80,12 @@ func newBackupVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:          "verify FILE|DIR",
 		Short:        "Check that a backup or an archive is complete and intact",
-		Long:         "Check that a backup, or the archive of \"backup follow\", is complete and intact.\nThis needs no cluster, and ignores the connection flags.",
+		Long:         "Check that a backup, or the archive of \"backup follow\", is complete, intact and signed.\nThis needs no cluster, and ignores the connection flags.",
 		Args:         cobra.ExactArgs(1),
 		SilenceUsage: true,
 	}
 	connection.AddFlags(command, defaultTimeout)
+	signing.AddVerificationFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print the result as JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if isDirectory(arguments[0]) {
@@ -118,8 +125,12 @@ func checkDataLossFlag(command *cobra.Command, summary backup.Summary, options b
 }
 
 func readBackup(ctx context.Context, command *cobra.Command, path string, visit func(client.Entry) error) (summary backup.Summary, err error) {
-	err = readInput(ctx, command, path, func(input io.Reader) (err error) {
-		if summary, err = backup.Read(input, visit); err != nil {
+	err = readInput(ctx, command, path, func(input io.Reader) error {
+		key, err := signing.LoadVerificationKey(command)
+		if err != nil {
+			return err
+		}
+		if summary, err = backup.ReadSigned(input, key, visit); err != nil {
 			return fmt.Errorf("read %q: %w", path, err)
 		}
 		return nil
@@ -151,6 +162,7 @@ Any node can have that state, so every node must answer, be removed, or be liste
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addImportFlags(command)
+	signing.AddVerificationFlags(command)
 	var options backup.RestoreOptions
 	command.Flags().BoolVar(&options.MayOverwrite, "overwrite", false, "restore over other data: changed keys get their old values, and deleted keys return")
 	command.Flags().BoolVar(&options.DeleteExtraKeys, "delete-extra-keys", false, "like --overwrite, and delete the cluster's keys that the backup lacks")

@@ -13,6 +13,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 )
 
 // exitIncomplete is the exit code of a command that worked, but whose result needs the operator's attention.
@@ -61,6 +62,7 @@ changes, it records the gap and writes a new base. It retries after every error 
 	retention := addDurationFlag(command, "retention", "7d", "keep every point in time of this last period restorable, and delete the rest")
 	baseInterval := addDurationFlag(command, "base-interval", "24h", "time from the end of one base to the start of the next; at most --retention")
 	reportInterval := addDurationFlag(command, "report-interval", "10s", "time between two reports of the lag")
+	signing.AddSigningFlag(command)
 	startsWithBase := command.Flags().Bool("new-base", false, `write a base at once, such as after "backup verify" has found damage`)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		reporter := startFollowReporter(command, flags.isJSON, reportInterval.Duration)
@@ -69,9 +71,13 @@ changes, it records the gap and writes a new base. It retries after every error 
 			if err := backup.CheckTokenPrefix(cluster); err != nil {
 				return err
 			}
-			return archive.Follow(ctx, archive.ClusterSource{Cluster: cluster}, cluster.Sharding, arguments[0], archive.FollowOptions{
+			key, err := signing.LoadSigningKey(command)
+			if err != nil {
+				return err
+			}
+			return archive.Follow(ctx, archive.ClusterSource{Cluster: cluster, Key: key}, cluster.Sharding, arguments[0], archive.FollowOptions{
 				Retention: retention.Duration, BaseInterval: min(baseInterval.Duration, retention.Duration), StartsWithBase: *startsWithBase,
-				ReportStatus: reporter.printStatus, ReportEvent: reporter.printEvent,
+				Key: key, ReportStatus: reporter.printStatus, ReportEvent: reporter.printEvent,
 			})
 		})
 	}
@@ -194,8 +200,17 @@ last base failed.`,
 	return command
 }
 
+// openSignedArchive needs a command with signing.AddVerificationFlags.
+func openSignedArchive(command *cobra.Command, directory, temporaryDirectory string) (*archive.Archive, error) {
+	key, err := signing.LoadVerificationKey(command)
+	if err != nil {
+		return nil, err
+	}
+	return archive.OpenSigned(directory, temporaryDirectory, key)
+}
+
 func verifyArchive(command *cobra.Command, directory string, isJSON bool) error {
-	opened, err := archive.Open(directory, "")
+	opened, err := openSignedArchive(command, directory, "")
 	if err != nil {
 		return err
 	}
@@ -207,6 +222,9 @@ func verifyArchive(command *cobra.Command, directory string, isJSON bool) error 
 	}
 	err = printResult(command, isJSON, result, "The archive is intact: %d changes and %d bases of cluster %q. The newest base has %d keys.\n%s",
 		result.ChangeCount, result.BaseCount, result.ClusterID, result.KeyCount, result.FormatLines())
+	if result.UnsignedFileCount > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "The oldest %d files are unsigned, so a command that needs one needs --skip-signature-check.\n", result.UnsignedFileCount)
+	}
 	if err == nil && len(result.RestorableRanges) == 0 {
 		err = exitError{errors.New("the archive has no complete base yet, so nothing can be restored"), exitIncomplete}
 	}

@@ -77,7 +77,7 @@ func (input backupInput) readInto(ctx context.Context, command *cobra.Command, c
 			return receiver.AddEntry(entry)
 		})
 	}
-	opened, err := archive.Open(input.path, input.temporaryDirectory)
+	opened, err := openSignedArchive(command, input.path, input.temporaryDirectory)
 	if err != nil {
 		return backup.Summary{}, err
 	}

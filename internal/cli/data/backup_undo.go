@@ -17,6 +17,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/cli/archive"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
@@ -68,6 +69,7 @@ It lists the skipped keys, and with --dry-run the others too. The exit code is 2
 	}}
 	command.flags = addBulkFlags(command.Command)
 	command.flags.addJobFlag(command.Command)
+	signing.AddVerificationFlags(command.Command)
 	flags := command.Flags()
 	flags.Lookup("json").Usage = "print each listed key, and then the result, as a line of JSON"
 	flags.StringSliceVar(&command.options.TokenIDs, "token-id", nil, "`ID` of the token, from \"token list\" or \"backup history\"; repeatable")
@@ -117,7 +119,7 @@ func (command *undoCommand) undoChanges(ctx context.Context, cluster bulk.Cluste
 		return err
 	}
 	command.options.OwnTokenID = admin.GetTokenID(auth.HashSecret(secret))
-	opened, err := archive.Open(directory, command.temporaryDirectory)
+	opened, err := openSignedArchive(command.Command, directory, command.temporaryDirectory)
 	if err != nil {
 		return err
 	}

@@ -35,15 +35,23 @@ func IsReadError(err error) bool {
 
 // chain is the state after a sequence of frames.
 type chain struct {
-	digest hash.Hash
-	size   int64
+	// digest hashes the contents, and checksums the checksums, which also depend on where each frame ends.
+	digest, checksums hash.Hash
+	size              int64
 }
+
+func newChain(headerSize int) chain { return chain{sha256.New(), sha256.New(), int64(headerSize)} }
+
+// GetDigest returns a hash that identifies the frames so far, for a signature.
+func (c *chain) GetDigest() []byte { return c.checksums.Sum(nil) }
 
 // addFrame returns the checksum that follows content.
 func (c *chain) addFrame(content []byte) []byte {
 	_, _ = c.digest.Write(content) // A hash never fails.
 	c.size += int64(len(binary.AppendUvarint(nil, uint64(len(content)))) + len(content) + sha256.Size)
-	return c.digest.Sum(nil)
+	checksum := c.digest.Sum(nil)
+	_, _ = c.checksums.Write(checksum)
+	return checksum
 }
 
 // GetOffset returns the file offset after the last frame.
@@ -58,7 +66,7 @@ type Writer struct {
 // NewWriter first writes header, which no checksum covers.
 func NewWriter(output io.Writer, header []byte) (*Writer, error) {
 	_, err := output.Write(header)
-	return &Writer{chain{sha256.New(), int64(len(header))}, output}, err
+	return &Writer{newChain(len(header)), output}, err
 }
 
 // WriteFrame calls Write once.
@@ -75,7 +83,7 @@ type Reader struct {
 
 // NewReader takes an input from which the caller has read a header of headerSize bytes.
 func NewReader(input *bufio.Reader, headerSize int) *Reader {
-	return &Reader{chain{sha256.New(), int64(headerSize)}, input}
+	return &Reader{newChain(headerSize), input}
 }
 
 // ReadFrame returns the content of the next frame in a new slice, and the file offset of that content.

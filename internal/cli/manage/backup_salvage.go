@@ -12,6 +12,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
@@ -39,6 +40,8 @@ have an undecided write, and the exit code is then 2. Its restore needs --accept
 	command.Flags().Var(&preference, "prefer", backup.PreferenceUsage)
 	survivorLists := command.Flags().StringArray("survivors", nil, "`IDS` of all nodes that still have their disks, such as 0,5-7 (required)")
 	isJSON := addJSONFlag(command)
+	signing.AddSigningFlag(command)
+	signing.AddVerificationFlags(command)
 	return setRunner(command, func(ctx context.Context, s *session, arguments []string) error {
 		if arguments[0] == "-" {
 			return errors.New("a backup cannot go to standard output, because it is written atomically; name a file")
@@ -54,7 +57,14 @@ have an undecided write, and the exit code is then 2. Its restore needs --accept
 		if err != nil {
 			return err
 		}
-		summary, err := s.salvageBackup(ctx, arguments[0], survivorIDs, backup.Survivors{LostNodes: ids, FallbackPath: *fallbackPath, Preference: preference})
+		survivors := backup.Survivors{LostNodes: ids, FallbackPath: *fallbackPath, Preference: preference}
+		if survivors.SigningKey, err = signing.LoadSigningKey(command); err == nil && *fallbackPath != "" {
+			survivors.FallbackKey, err = signing.LoadVerificationKey(command)
+		}
+		if err != nil {
+			return err
+		}
+		summary, err := s.salvageBackup(ctx, arguments[0], survivorIDs, survivors)
 		if err != nil {
 			return fmt.Errorf("salvage backup: %w", err)
 		}

@@ -69,7 +69,7 @@ func New(config Config) *Mirror {
 		baseInterval = 24 * time.Hour
 	}
 	return &Mirror{config: config, process: supervisor.New(supervisor.Config{
-		Command:     slices.Concat(config.Command, []string{"backup", "follow", config.Directory, "--base-interval", fmt.Sprintf("%.3fs", baseInterval.Seconds())}),
+		Command:     slices.Concat(config.Command, []string{"backup", "follow", config.Directory, "--signing-key", config.Directory + ".key", "--base-interval", fmt.Sprintf("%.3fs", baseInterval.Seconds())}),
 		Environment: []string{"SHIFTKV_TOKEN=" + config.Token, "SHIFTKV_ENDPOINTS=" + strings.Join(config.Endpoints, ",")}, LogPath: config.LogPath,
 		OnUnexpectedExit: func(err error) { config.ReportProblem(fmt.Errorf("the mirror exited: %w", err)) },
 	})}

@@ -23,8 +23,8 @@ test("a client moves to a successor, and never goes back", async (t) => {
   const follower = new Client({ endpoints: shipped, disableEndpointRefresh: true });
   t.after(() => follower.close());
   const { version } = await publisher.put("name", "old");
-  await runCommand(old, "backup", "create", getPath("backup"));
-  await runCommand(successor, "backup", "restore", getPath("backup"));
+  await runCommand(old, "backup", "create", getPath("backup"), "--signing-key", getPath("backup.key"));
+  await runCommand(successor, "backup", "restore", getPath("backup"), "--verification-key", getPath("backup.key"));
   await runCommand(successor, "put", "name", "new");
   const earlierId = createWriteId();
   const watch = follower.watch(["name"]);

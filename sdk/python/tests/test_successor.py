@@ -17,8 +17,9 @@ class SuccessorTest(unittest.TestCase):
         self.shipped = json.loads(self.old.run_command("endpoints", "export"))
         self.publisher = shiftkv.Client(self.shipped, token=self.old.token)
         self.version = self.publisher.put("name", "old")
-        self.old.run_command("backup", "create", self.directory / "backup")
-        self.new.run_command("backup", "restore", self.directory / "backup")
+        key_path = self.directory / "backup.key"
+        self.old.run_command("backup", "create", self.directory / "backup", "--signing-key", key_path)
+        self.new.run_command("backup", "restore", self.directory / "backup", "--verification-key", key_path)
         self.new.run_command("put", "name", "new")
 
     def test_client_follows_a_retired_cluster(self):
