@@ -21,6 +21,7 @@ import (
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/frames"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // faultyArchive follows a cluster whose clock can be wrong, and whose nodes can lack the time.
@@ -367,5 +368,17 @@ func TestSilentShardDoesNotStopCheckOfWriteIDs(t *testing.T) {
 			}
 			return err
 		}))
+	})
+}
+
+func TestNewestStateDuringRestoreIsRefused(t *testing.T) {
+	runUncheckedTest(t, func(t *testing.T, w *uncheckedWriter) {
+		instant := w.archiveValue("before")
+		restored := Change{Key: "key", Value: []byte("restored"), Version: 1 << wire.VersionGenerationShift, Time: time.Now()}
+		requireNoError(t, w.active.addChanges([]Change{restored}))
+		w.commitAfterMinute()
+		_, err := w.readState(time.Time{}, "")
+		requireError(t, err, "Select a --time before "+FormatTime(restored.Time))
+		w.requireState(instant, "", valueMap{"key": "before"})
 	})
 }

@@ -22,6 +22,9 @@ const (
 	maxCommitDelay = 30 * time.Second
 )
 
+// ErrUnfinishedRestore is an error of ReadState for the newest state.
+var ErrUnfinishedRestore = errors.New("the archive ends during a restore")
+
 // StateReceiver takes the state at a point in time. For each key, the last call counts.
 type StateReceiver interface {
 	AddEntry(client.Entry) error
@@ -58,11 +61,22 @@ func (a *Archive) ReadState(ctx context.Context, instant time.Time, prefix strin
 		return backup.Summary{}, err
 	}
 	summary, err := a.getBaseFile(start).visitEntries(ctx, prefix, receiver.AddEntry)
-	if err == nil {
-		err = r.replaySegments(ctx, start, func(change Change) error { return a.applyChange(change, &summary, receiver) })
-	}
 	if summary.StartVersions = nil; r.isNewest {
 		summary.StartVersions = listCompleteVersions(a.manifest.Cursor)
+	}
+	var restoreStartedAt time.Time
+	if err == nil {
+		err = r.replaySegments(ctx, start, func(change Change) error {
+			// A shard's complete version enters the generation of a restore only once that has ended.
+			complete := wire.Version(summary.StartVersions[a.manifest.getSharding().GetShard(change.Key)])
+			if complete != 0 && wire.Version(change.Version).GetGeneration() > complete.GetGeneration() {
+				restoreStartedAt = getEarlierTime(cmp.Or(restoreStartedAt, change.Time), change.Time)
+			}
+			return a.applyChange(change, &summary, receiver)
+		})
+	}
+	if err == nil && !restoreStartedAt.IsZero() {
+		err = fmt.Errorf("%w, so its newest state mixes two. Select a --time before %s", ErrUnfinishedRestore, FormatTime(restoreStartedAt))
 	}
 	summary.StartedAt, summary.FinishedAt, summary.KeyCount, summary.ByteCount = r.instant, r.instant, 0, 0
 	summary.NewestWriteAt = getLaterTime(summary.NewestWriteAt, a.manifest.NewestWriteAt)

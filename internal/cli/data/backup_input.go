@@ -3,6 +3,7 @@ package data
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -107,7 +108,10 @@ func (input backupInput) readJobInput(ctx context.Context, command *cobra.Comman
 		}
 		summary, err := input.readInto(ctx, command, cluster, sorter)
 		if err = cmp.Or(err, sorter.Finish()); err != nil {
-			sorter.Close()
+			// The unfinished restore may be this job's, which has recorded its point.
+			if sorter.Close(); errors.Is(err, archive.ErrUnfinishedRestore) && !job.Instant.IsZero() {
+				continue
+			}
 			return nil, summary, err
 		}
 		switch digest := sorter.GetDigest(); {
