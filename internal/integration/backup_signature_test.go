@@ -5,7 +5,7 @@ import "testing"
 func TestRestoreAndUndoNeedSignatureOfTrustedKey(t *testing.T) {
 	t.Parallel()
 	cluster := startBulkCluster(t, 1)
-	cluster.applyWrites(cluster.client, "key=value")
+	cluster.applyWrites(cluster.client, "site/key=value")
 	// The default key exists, and has signed neither.
 	cluster.requireRun(0, "Saved", "backup", "create", cluster.getPath("other"))
 	keyPath, filePath, directory := cluster.getPath("keys/backup.key"), cluster.getPath("backup"), cluster.getPath("archive")
@@ -15,7 +15,7 @@ func TestRestoreAndUndoNeedSignatureOfTrustedKey(t *testing.T) {
 	thief := cluster.createArchivedToken("thief", "--role", "write")
 	for _, arguments := range [][]string{
 		{"backup", "verify", filePath}, {"backup", "verify", directory},
-		{"backup", "restore", filePath, "--prefix", "k", "--overwrite"}, {"backup", "restore", directory, "--prefix", "k", "--overwrite"},
+		{"backup", "restore", filePath, "--prefix", "site/", "--overwrite"}, {"backup", "restore", directory, "--prefix", "site/", "--overwrite"},
 		{"backup", "undo", directory, "--token-id", thief.id, "--since", since, "--dry-run"},
 	} {
 		cluster.requireRun(1, "signature does not match", arguments...)
