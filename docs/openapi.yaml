@@ -937,7 +937,7 @@ components:
         Retry-After: {$ref: "#/components/headers/RetryAfter"}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     HeaderTooLarge:
-      description: The request line and the headers exceed 8 KiB.
+      description: The request line and the headers exceed 8 KiB, or an HTTP/1.1 request has over 100 fields.
       headers:
         Cache-Control: {$ref: "#/components/headers/CacheControl"}
         Shiftkv-Size: {$ref: "#/components/headers/Size"}

@@ -98,9 +98,11 @@ func TestNoSecretWorksAfterOffboarding(t *testing.T) {
 	for slot := range 3 {
 		oldKeys = append(oldKeys, c.readFile(c.getNodePath(slot, "node.key")))
 	}
-	stopLoad := c.startLoad(createToken(c.token, "--role write --prefix load/ --holder loader"))
+	loader := createToken(c.token, "--role write --prefix load/ --holder loader")
+	stopLoad := c.startLoad(loader)
 
-	offboard := c.startCommand(c.token, "offboard --holder Contractor --first-prefix load/1 --new-holder operator --new-token-file", c.getPath("new.token"))
+	offboard := c.startCommand(c.token, "offboard --holder Contractor --first-prefix load/1 --new-holder operator --new-token-file", c.getPath("new.token"),
+		"--keep-token", getTokenID(loader))
 	requireContains(t, offboard.requireExit(t, 0, "Tokens revoked: 4."), "Nothing is where it was")
 	stopLoad()
 	c.token = strings.TrimSpace(c.readFile(c.getPath("new.token")))

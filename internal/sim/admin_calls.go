@@ -77,6 +77,10 @@ func (o *orderedOperations) UpdateMetadata(shard wire.ShardID, update wire.Metad
 	o.calls = append(o.calls, shardCall{shard, func() { o.Operations.UpdateMetadata(shard, update, done) }})
 }
 
+func (o *orderedOperations) ConfirmZones(shard wire.ShardID, done func(error)) {
+	o.calls = append(o.calls, shardCall{shard, func() { o.Operations.ConfirmZones(shard, done) }})
+}
+
 // adminAction is a method of admin.Service.
 type adminAction[Request, Result any] func(*admin.Service, context.Context, wire.Token, Request) (Result, error)
 

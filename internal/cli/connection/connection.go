@@ -14,8 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/text/transform"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/textfile"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/failover"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -163,6 +165,9 @@ func (flags *Flags) loadToken(clusterToken string) (string, error) {
 		content, err := os.ReadFile(flags.tokenFile)
 		if err != nil {
 			return "", fmt.Errorf("read token file: %w", err)
+		}
+		if content, _, err = transform.Bytes(textfile.NewDecoder(), content); err != nil {
+			return "", fmt.Errorf("token file %q: %w", flags.tokenFile, err)
 		}
 		if token = strings.TrimSpace(string(content)); token == "" {
 			return "", fmt.Errorf("token file %q is empty", flags.tokenFile)

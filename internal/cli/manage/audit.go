@@ -147,11 +147,11 @@ func (s *session) printAuditEntries(entries []adminapi.AuditEntry, isJSON bool) 
 		return nil
 	}
 	table := newTable(s.output)
-	fmt.Fprintln(table, "TIME\tNODE\tHOLDER\tTOKEN\tACTION\tOUTCOME\tDETAIL")
+	fmt.Fprintln(table, "TIME\tNODE\tHOLDER\tTOKEN\tADDRESS\tACTION\tOUTCOME\tDETAIL")
 	for _, entry := range entries {
 		detail := strings.TrimSuffix(entry.Detail+" -> "+entry.Result, " -> ")
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", formatTime(entry.Time), entry.Node, formatText(entry.Holder),
-			formatText(entry.TokenID), formatText(entry.Action), formatText(entry.Outcome), formatText(cmp.Or(detail, "-")))
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", formatTime(entry.Time), entry.Node, formatText(entry.Holder),
+			formatText(entry.TokenID), formatText(cmp.Or(entry.Address, "-")), formatText(entry.Action), formatText(entry.Outcome), formatText(cmp.Or(detail, "-")))
 	}
 	return table.Flush()
 }

@@ -1,6 +1,7 @@
 package manage
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -16,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
@@ -27,10 +29,12 @@ type createdToken struct {
 	adminapi.Token
 }
 
-func (s *session) newSecret() (secret, hash string) {
-	secret = auth.NewSecret(s.settings.ClusterID)
+// newSecret names the cluster that answers. The caller's token may name a predecessor.
+func (s *session) newSecret(ctx context.Context) (secret, hash string, _ error) {
+	node, err := callAdmin(ctx, s, (*adminapi.Client).GetNodeStatus)
+	secret = auth.NewSecret(node.ClusterID)
 	digest := auth.HashSecret(secret)
-	return secret, hex.EncodeToString(digest[:])
+	return secret, hex.EncodeToString(digest[:]), err
 }
 
 type tokenCreateOptions struct {
@@ -56,7 +60,7 @@ The flags fill in the rest.`,
 	flags.StringSliceVar(&options.defaults.Roles, "role", nil, "write, admin, metrics or backup; repeat it for several")
 	prefixes := flags.StringArray("prefix", nil, "limit the token to the keys that start with this; repeat it for several; a final letter or digit gets a / after it")
 	flags.BoolVar(&options.defaults.IsCreateOnly, "create-only", false, "let the token store keys that are absent, but never overwrite or delete one")
-	flags.BoolVar(&options.defaults.IsPrefixLiteral, "literal-prefix", false, "add no / to the prefix, so that example.org also covers example.org.uk")
+	flags.BoolVar(&options.defaults.IsPrefixLiteral, "literal-prefix", false, "take each prefix as it is: add no /, so that example.org also covers example.org.uk, and accept * and commas")
 	flags.StringVar(&options.defaults.Holder, "holder", "", "who receives the token (default: the holder of your token)")
 	flags.StringVar(&options.expires, "expires", "", "lifetime, such as 12h or 90d (default: unlimited)")
 	flags.Uint32Var(&options.defaults.RateLimit, "rate-limit", 0, "writes per second that the whole cluster admits (default: unlimited)")
@@ -66,7 +70,9 @@ The flags fill in the rest.`,
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and list the tokens, but create none")
 	flags.BoolVar(&options.isJSON, "json", false, "print the token with its description, as JSON")
 	return setRunner(command, func(ctx context.Context, s *session, _ []string) error {
-		setPrefixes(&options.defaults, *prefixes)
+		if err := setPrefixes(&options.defaults, *prefixes); err != nil {
+			return err
+		}
 		if flags.Changed("expires") {
 			var err error
 			if options.defaults.LifetimeMilliseconds, err = parseLifetime(options.expires); err != nil {
@@ -78,12 +84,22 @@ The flags fill in the rest.`,
 }
 
 // setPrefixes replaces the prefixes of specification, unless prefixes is empty.
-func setPrefixes(specification *adminapi.TokenSpecification, prefixes []string) {
+func setPrefixes(specification *adminapi.TokenSpecification, prefixes []string) error {
+	for _, prefix := range prefixes {
+		if prefix == "" && len(prefixes) == 1 {
+			return errors.New("the prefix is empty, so the token would cover every key: omit --prefix for such a token")
+		}
+		if !specification.IsPrefixLiteral && (strings.ContainsAny(prefix, "*,") || prefix != strings.TrimSpace(prefix)) {
+			return fmt.Errorf("the prefix %.50q has a *, a comma or surrounding spaces, but is no pattern or list: "+
+				"give each prefix by itself, or add --literal-prefix if the keys have those characters", prefix)
+		}
+	}
 	if len(prefixes) == 1 {
 		specification.Prefix, specification.Prefixes = prefixes[0], nil
 	} else if len(prefixes) > 1 {
 		specification.Prefix, specification.Prefixes = "", prefixes
 	}
+	return nil
 }
 
 func (options tokenCreateOptions) loadSpecifications() ([]adminapi.TokenSpecification, error) {
@@ -120,9 +136,18 @@ func (s *session) runTokenCreate(ctx context.Context, options tokenCreateOptions
 			return err
 		}
 	}
+	node, err := callAdmin(ctx, s, (*adminapi.Client).GetNodeStatus)
+	if err != nil {
+		return err
+	}
+	// Only the cluster that the secrets name knows which of them it has revoked.
+	if isResumed && cmp.Or(publicapi.GetTokenClusterID(checkpoint.Secrets[0]), node.ClusterID) != node.ClusterID {
+		return fmt.Errorf("the secrets in %s are not from cluster %s, and some may have been revoked: "+
+			`see "shiftkv token list" for the rows that have a token, and create the others with another --output`, checkpointPath, node.ClusterID)
+	}
 	for index := range specifications {
 		if !isResumed {
-			checkpoint.Secrets = append(checkpoint.Secrets, auth.NewSecret(s.settings.ClusterID))
+			checkpoint.Secrets = append(checkpoint.Secrets, auth.NewSecret(node.ClusterID))
 		}
 		specifications[index].SHA256 = fmt.Sprintf("%x", [sha256.Size]byte(auth.HashSecret(checkpoint.Secrets[index])))
 	}
@@ -152,10 +177,6 @@ func (s *session) runTokenCreate(ctx context.Context, options tokenCreateOptions
 		return s.redirectOutput(options.outputPath, create)
 	case isResumed:
 		return s.resumeTokenCreation(ctx, specifications, checkpoint, options.outputPath)
-	}
-	node, err := callAdmin(ctx, s, (*adminapi.Client).GetNodeStatus)
-	if err != nil {
-		return err
 	}
 	secret, err := s.settings.GetToken()
 	if err != nil {

@@ -135,7 +135,9 @@ func parseTokenRow(columns, fields []string, token adminapi.TokenSpecification) 
 			return token, err
 		}
 	}
-	switch setPrefixes(&token, prefixes); {
+	switch err := setPrefixes(&token, prefixes); {
+	case err != nil:
+		return token, err
 	case token.Holder == "":
 		return token, errors.New("the holder is empty")
 	case len(token.Roles) == 0:

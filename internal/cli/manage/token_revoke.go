@@ -79,6 +79,7 @@ your own token. What the cluster's first token created is selected only by --hol
 	command.Flags().BoolVar(&options.request.Expired, "expired", false, "remove the tokens that have expired")
 	command.Flags().BoolVar(&options.request.IsForced, "force", false, "revoke even the last admin token, which cannot be undone")
 	command.Flags().BoolVar(&options.request.KeepsCreated, "keep-created", false, "keep the tokens that the tokens with these IDs created")
+	command.Flags().BoolVar(&options.request.IsForRetiredCluster, "retired", false, "revoke in a retired cluster, which changes nothing in its successor")
 	isFinish := command.Flags().Bool("finish", false, "only complete earlier revocations")
 	isJSON := addJSONFlag(command)
 	return setWaitingRunner(command, func(ctx context.Context, s *session, ids []string) error {
@@ -127,6 +128,9 @@ func (s *session) finishRevocation(ctx context.Context, revocation adminapi.Revo
 		}
 	}
 	s.reportf("Tokens revoked: %d. No shard accepts a revoked token.", len(revocation.Tokens))
+	if len(revocation.Predecessors) > 0 && slices.ContainsFunc(revocation.Tokens, func(token adminapi.Token) bool { return !slices.Equal(token.Roles, []string{"write"}) }) {
+		s.reportf(`If the retired cluster %s still runs, its tokens can read its audit log. Revoke them there with "shiftkv token revoke --retired".`, revocation.Predecessors[0])
+	}
 	return nil
 }
 
@@ -134,7 +138,10 @@ func (s *session) commitRevocation(ctx context.Context, options revokeOptions) (
 	request := options.request
 	var secret string
 	if options.newTokenPath != "" {
-		secret, request.ReplacementSHA256 = s.newSecret()
+		var err error
+		if secret, request.ReplacementSHA256, err = s.newSecret(ctx); err != nil {
+			return adminapi.Revocation{}, err
+		}
 	}
 	if request.IsDryRun || secret == "" && len(request.IDs)+len(request.Holders) == 0 {
 		return sendAction(ctx, s, adminapi.RevokeTokens, request)

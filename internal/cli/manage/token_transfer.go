@@ -95,7 +95,13 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 		return fmt.Errorf("nothing was imported, because the file may have tokens that were revoked after %s. Retire cluster %s in favor of this one, and export again. "+
 			`If it is lost, issue new tokens, or see "shiftkv token import --help"`, formatTime(snapshot.ConfirmedAt), snapshot.ClusterID)
 	}
-	records, err := s.selectImportedTokens(snapshot.Tokens, options, isFinal)
+	records, isExcluded, err := s.selectImportedTokens(snapshot.Tokens, options, isFinal)
+	if err == nil && len(isExcluded) > 0 {
+		err = s.revokeStoredTokens(ctx, "are left out now", options.isDryRun, func(token adminapi.Token) bool { return isExcluded[token.ID] })
+	}
+	if err == nil && len(records) == 0 {
+		err = errors.New("no token remains")
+	}
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
@@ -124,26 +130,31 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 
 // revokeProvisionalTokens revokes the tokens from an earlier snapshot that finalRecords lacks.
 func (s *session) revokeProvisionalTokens(ctx context.Context, finalRecords []publicapi.TokenRecord, isDryRun bool) error {
-	list, err := callAdmin(ctx, s, (*adminapi.Client).ListTokens)
-	if err != nil {
-		return err
-	}
 	isFinal := map[string]bool{}
 	for _, record := range finalRecords {
 		isFinal[record.SHA256[:2*wire.TokenIDSize]] = true
 	}
+	return s.revokeStoredTokens(ctx, "this final file lacks", isDryRun, func(token adminapi.Token) bool { return token.IsProvisional && !isFinal[token.ID] })
+}
+
+// revokeStoredTokens revokes the tokens of an earlier import that isSelected accepts, and what they have created.
+func (s *session) revokeStoredTokens(ctx context.Context, reason string, isDryRun bool, isSelected func(adminapi.Token) bool) error {
+	list, err := callAdmin(ctx, s, (*adminapi.Client).ListTokens)
+	if err != nil {
+		return err
+	}
 	var ids []string
+	createsTokens := false
 	for _, token := range list.Tokens {
-		if token.IsProvisional && !isFinal[token.ID] {
-			ids = append(ids, token.ID)
+		if isSelected(token) {
+			ids, createsTokens = append(ids, token.ID), createsTokens || slices.Contains(token.Roles, "admin")
 		}
 	}
 	if len(ids) > 0 {
-		s.reportf("An earlier import has stored %d tokens that this final file lacks.", len(ids))
+		s.reportf("An earlier import has stored %d tokens that %s.", len(ids), reason)
 	}
 	for batch := range slices.Chunk(ids, adminapi.MaxTokensPerRequest) {
-		// Such a token can only write, so it has created none.
-		revocation, err := s.startRevocation(ctx, revokeOptions{request: adminapi.RevokeTokensRequest{IDs: batch, KeepsCreated: true, IsDryRun: isDryRun}}, false)
+		revocation, err := s.startRevocation(ctx, revokeOptions{request: adminapi.RevokeTokensRequest{IDs: batch, KeepsCreated: !createsTokens, IsDryRun: isDryRun}}, false)
 		if err == nil && !isDryRun {
 			err = s.finishRevocation(ctx, revocation)
 		}
@@ -154,28 +165,28 @@ func (s *session) revokeProvisionalTokens(ctx context.Context, finalRecords []pu
 	return nil
 }
 
-func (s *session) selectImportedTokens(records []publicapi.TokenRecord, options tokenImportOptions, isFinal bool) (selected []publicapi.TokenRecord, err error) {
-	tokens := make([]wire.Token, len(records))
+// selectImportedTokens also returns the IDs that the revocations in options exclude.
+func (s *session) selectImportedTokens(records []publicapi.TokenRecord, options tokenImportOptions, isFinal bool) (selected []publicapi.TokenRecord, isExcluded map[string]bool, err error) {
+	tokens, isExcluded := make([]wire.Token, len(records)), map[string]bool{}
 	for index, record := range records {
 		if tokens[index], err = record.ToToken(); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
+		isExcluded[admin.GetTokenID(tokens[index].Hash)] = true
 	}
 	if tokens, err = admin.ExcludeRevoked(tokens, options.revokedIDs, options.revokedHolders); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if len(tokens) < len(records) {
 		s.reportf("Leaving out %d tokens for --revoked and --revoked-holder.", len(records)-len(tokens))
 	}
 	for _, token := range tokens {
+		delete(isExcluded, admin.GetTokenID(token.Hash))
 		if isFinal || token.Roles == wire.RoleWrite {
 			selected = append(selected, publicapi.NewTokenRecord(token))
 		} else {
 			s.reportf("Leaving out token %s of %q, which has another role than write. Issue a new one.", admin.GetTokenID(token.Hash), token.Holder)
 		}
 	}
-	if len(selected) == 0 {
-		return nil, errors.New("no token remains")
-	}
-	return selected, nil
+	return selected, isExcluded, nil
 }

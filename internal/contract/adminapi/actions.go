@@ -143,14 +143,20 @@ type RevokeTokensRequest struct {
 	ReplacementHolder string `json:"replacement_holder"`
 	// IsForced permits the revocation of the last unrestricted token.
 	IsForced bool `json:"force"`
-	IsDryRun bool `json:"dry_run"`
+	// IsForRetiredCluster permits a revocation in a retired cluster, which changes nothing in its successor.
+	IsForRetiredCluster bool `json:"retired,omitempty"`
+	IsDryRun            bool `json:"dry_run"`
 }
 
 // Revocation is complete when PendingShardCount is zero.
 type Revocation struct {
 	Tokens []Token `json:"tokens"`
-	// PendingShardCount counts the shards that may still accept a write with a revoked token.
+	// PendingShardCount counts the shards that may still accept a revoked token, now or after the loss of a zone.
 	PendingShardCount int `json:"pending_shard_count"`
+	// Predecessors are the clusters that this one succeeds, in which the tokens stay valid.
+	Predecessors []string `json:"predecessors,omitempty"`
+	// IsDryRun shortens the audit entry.
+	IsDryRun bool `json:"-"`
 }
 
 // AddNodesRequest adds Nodes, each with one public key. Their ID, IsDraining and PendingSteps are ignored.

@@ -25,13 +25,17 @@ func summarizeItems[Item any](noun string, items []Item, format func(Item) strin
 	return fmt.Sprintf("%s=%d [%s]", noun, len(items), strings.Join(parts, "; "))
 }
 
+func listItems(noun string, items []string) string {
+	return fmt.Sprintf("%s=%d [%s]", noun, len(items), strings.Join(items, "; "))
+}
+
 func (request CreateTokensRequest) String() string {
 	return fmt.Sprintf("dry_run=%t ", request.IsDryRun) + summarizeItems("tokens", request.Tokens, func(token TokenSpecification) string {
 		summary := fmt.Sprintf("holder=%.200s roles=%.40s prefix=%.200s", token.Holder, strings.Join(token.Roles, ","), strings.Join(token.ListPrefixes(), " "))
 		if token.IsCreateOnly {
 			summary += " create_only=true"
 		}
-		return summary
+		return summary + fmt.Sprintf(" lifetime=%v rate_limit=%d", time.Duration(token.LifetimeMilliseconds)*time.Millisecond, token.RateLimit)
 	})
 }
 
@@ -49,15 +53,27 @@ func RedactSecrets(text string) string {
 	return secretPattern.ReplaceAllLiteralString(text, "[secret]")
 }
 
-// String leaves out malformed IDs, which may hold a secret that was pasted by mistake.
+// String leaves out malformed IDs, which may hold a secret that was pasted by mistake. The IDs come last, because an entry may be cut.
 func (request RevokeTokensRequest) String() string {
-	return fmt.Sprintf("dry_run=%t %s keep_created=%t holders=%v expired=%t replace_own=%t new_holder=%s force=%t", request.IsDryRun,
-		summarizeItems("ids", request.IDs, tokenIDPattern.FindString), request.KeepsCreated, request.Holders, request.Expired,
-		request.ReplacementSHA256 != "", request.ReplacementHolder, request.IsForced)
+	ids := make([]string, len(request.IDs))
+	for index, id := range request.IDs {
+		ids[index] = tokenIDPattern.FindString(id)
+	}
+	return fmt.Sprintf("dry_run=%t keep_created=%t holders=%v expired=%t replace_own=%t new_id=%s new_holder=%s force=%t %s", request.IsDryRun,
+		request.KeepsCreated, request.Holders, request.Expired, request.ReplacementSHA256 != "", tokenIDPattern.FindString(fmt.Sprintf("%.16s", request.ReplacementSHA256)),
+		request.ReplacementHolder, request.IsForced, listItems("ids", ids))
 }
 
+// String names every token of a committed revocation, because an import into a successor needs those IDs.
 func (revocation Revocation) String() string {
-	return fmt.Sprintf("%s pending_shards=%d", TokenList{revocation.Tokens}, revocation.PendingShardCount)
+	if revocation.IsDryRun {
+		return TokenList{revocation.Tokens}.String()
+	}
+	ids := make([]string, len(revocation.Tokens))
+	for index, token := range revocation.Tokens {
+		ids[index] = token.ID
+	}
+	return fmt.Sprintf("pending_shards=%d %s", revocation.PendingShardCount, listItems("tokens", ids))
 }
 
 func (request AddNodesRequest) String() string {
@@ -87,6 +103,9 @@ func (request MaintenanceRequest) String() string {
 	}
 	if request.BlockedPercent != nil {
 		text += fmt.Sprintf(" blocked_percent=%d", *request.BlockedPercent)
+	}
+	if request.FeedRetentionSeconds != nil {
+		text += fmt.Sprintf(" feed_retention=%gs", *request.FeedRetentionSeconds)
 	}
 	if request.HasZoneLoss != nil {
 		text += fmt.Sprintf(" zone_loss=%t", *request.HasZoneLoss)

@@ -66,6 +66,8 @@ type Operations interface {
 	UpdateCatalog(update CatalogUpdate, done func(wire.Version, error))
 	// UpdateMetadata commits update in one data shard.
 	UpdateMetadata(shard wire.ShardID, update wire.MetadataUpdate, done func(error))
+	// ConfirmZones succeeds once everything that shard has committed is as durable as a saved write.
+	ConfirmZones(shard wire.ShardID, done func(error))
 	// ResetShard starts a new group from the newest surviving state of a data shard, or an empty one. It fails with
 	// ErrMembersRemain while the roster has a majority of the old group. The shard then accepts only an
 	// administrator's imports, until a wire.RestoreEnd has the returned generation.

@@ -73,3 +73,12 @@ func (c *Coordinator) UpdateMetadata(shard wire.ShardID, update wire.MetadataUpd
 	}
 	c.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Body: update}, c.getDeadline(bulkTimeout), func(_ wire.Result, err error) { done(err) })
 }
+
+// ConfirmZones implements api.Operations. The result of a no-op waits for a member outside each critical zone.
+func (c *Coordinator) ConfirmZones(shard wire.ShardID, done func(error)) {
+	if !c.directory.HasCriticalZone(shard) {
+		done(nil)
+		return
+	}
+	c.groups.CommitNoOp(shard, c.getDeadline(bulkTimeout), done)
+}

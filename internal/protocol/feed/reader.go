@@ -324,12 +324,7 @@ func (r *shardRead) confirmChanges() {
 }
 
 func (r *shardRead) commitNoOp(done func(error)) {
-	r.groups.Propose(r.start.Shard, wire.ClassMaintenance, wire.Command{Body: &wire.NoOp{}}, r.newOperation(r.start.Shard).Deadline, func(result wire.Result, err error) {
-		if err == nil && result.Status != wire.StatusApplied {
-			err = api.ErrUnavailable
-		}
-		done(err)
-	})
+	r.groups.CommitNoOp(r.start.Shard, r.newOperation(r.start.Shard).Deadline, done)
 }
 
 func (r *shardRead) finish() {

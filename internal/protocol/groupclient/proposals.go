@@ -45,6 +45,16 @@ func (c *Client) getProposalBudget(shard wire.ShardID) *hedging.Limiter {
 // DrawNonce returns a new wire.Command.Nonce.
 func (c *Client) DrawNonce() uint64 { return c.endpoint.Random.Uint64() | 1 }
 
+// CommitNoOp succeeds once every earlier entry of shard has its zone confirmation.
+func (c *Client) CommitNoOp(shard wire.ShardID, deadline time.Duration, done func(error)) {
+	c.Propose(shard, wire.ClassMaintenance, wire.Command{Body: &wire.NoOp{}}, deadline, func(result wire.Result, err error) {
+		if err == nil && result.Status != wire.StatusApplied {
+			err = api.ErrUnavailable
+		}
+		done(err)
+	})
+}
+
 // Propose commits command in shard, possibly more than once, and returns the result of one application.
 // After ErrUnavailable the command may still commit, at any later time. Nodes that propose the same command may
 // set the same nonce, so that the leader appends it once.

@@ -105,7 +105,7 @@ func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request admina
 		recordSponsor(&nodes[index], actor)
 	}
 	_, err = s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
-		if err := config.CheckAddressFamily(slices.Concat(catalog.Nodes, nodes)); err != nil {
+		if err := cmp.Or(config.CheckAddressFamily(slices.Concat(catalog.Nodes, nodes)), config.CheckZoneSpellings(catalog.Nodes, nodes)); err != nil {
 			return update, newRefusal(err)
 		}
 		added.IDs, update, err = planAddition(catalog, nodes, request.Replaces)

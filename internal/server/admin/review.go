@@ -30,7 +30,7 @@ func newCachingComparison() func(first, second string) bool {
 		return foldedNames[name]
 	}
 	return func(first, second string) bool {
-		return haveSimilarLengths(first, second) && getFoldedName(first) == getFoldedName(second)
+		return haveSimilarLengths(removeInvisibleCharacters(first), removeInvisibleCharacters(second)) && getFoldedName(first) == getFoldedName(second)
 	}
 }
 
@@ -135,9 +135,6 @@ func reviewTokens(catalog api.Catalog, actor wire.Token, request adminapi.Review
 			isVouching[id] = true
 		}
 	}
-	// Replacing the caller's token puts in doubt only those of its tokens that can do more than write.
-	isVouchingForWriter := newIDSet(getOwnIDs(actor))
-	maps.Copy(isVouchingForWriter, isVouching)
 	isSamePerson := newCachingComparison()
 	var undecided, kept []wire.Token
 	for _, token := range tokens {
@@ -147,8 +144,7 @@ func reviewTokens(catalog api.Catalog, actor wire.Token, request adminapi.Review
 			isTrusted[id] = true
 		case isKept[id]:
 			isTrusted[id], kept = true, append(kept, token)
-		case token.Issuer != "" && origin != id && (isKept[origin] || hasTrustedAncestors(token, isVouching, isValid) ||
-			token.Roles == wire.RoleWrite && hasTrustedAncestors(token, isVouchingForWriter, isValid)):
+		case token.Issuer != "" && origin != id && (isKept[origin] || hasTrustedAncestors(token, isVouching, isValid)):
 			isTrusted[id] = true
 		default:
 			undecided = append(undecided, token)

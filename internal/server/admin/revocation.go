@@ -39,12 +39,17 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 		return adminapi.Revocation{}, err
 	}
 	var revoked []wire.Token
+	var predecessorIDs []string
 	version, err := s.updateCatalog(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
 		revoked, update, err = planRevocation(catalog, actor, request, now)
 		if err == nil && s.getTokenOrigin(catalog).FirstVersion == 0 && len(request.IDs) > 0 && !request.KeepsCreated {
 			err = checkFormat1Children(slices.Collect(catalog.Tokens), revoked, actor)
 		}
-		if request.IsDryRun {
+		if record := catalog.Succession; err == nil && len(revoked) > 0 && record.IsRetired() && !request.IsForRetiredCluster {
+			err = adminapi.ErrRefused.WithDetail("this cluster is retired, so revoke the tokens in its successor, %s. "+
+				"To end their access to this cluster too, add --retired", record.SuccessorID)
+		}
+		if predecessorIDs = catalog.Succession.Predecessors; request.IsDryRun {
 			return api.CatalogUpdate{}, err
 		}
 		return update, err
@@ -52,7 +57,7 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 	if errors.Is(err, api.ErrShardFull) {
 		return adminapi.Revocation{}, adminapi.ErrRefused.WithDetail("the catalog is full: revoke one holder at a time, and without replacing your own token")
 	}
-	revocation := adminapi.Revocation{Tokens: describeTokens(revoked)}
+	revocation := adminapi.Revocation{Tokens: describeTokens(revoked), Predecessors: predecessorIDs, IsDryRun: request.IsDryRun}
 	if err != nil || request.IsDryRun {
 		return revocation, err
 	}
@@ -62,9 +67,28 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 		defer cancel()
 	}
 	gossipEnded := time.After(gossipDuration)
-	revocation.PendingShardCount = s.raiseCatalogFloors(ctx, version)
+	revocation.PendingShardCount = s.confirmRevocation(ctx, version)
 	<-gossipEnded
 	return revocation, nil
+}
+
+// confirmRevocation is raiseCatalogFloors, but also counts each shard, the system shard too, that would lose the revocation with a zone.
+func (s *Service) confirmRevocation(ctx context.Context, version wire.Version) int {
+	var pendingCount atomic.Int64
+	visitShards(0, s.Genesis.ShardCount, func(shard wire.ShardID) {
+		hasFloor := shard == wire.SystemShard || s.updateMetadata(ctx, shard, &wire.CatalogFloor{CatalogVersion: version}) == nil
+		if !hasFloor || s.confirmZones(ctx, shard) != nil {
+			pendingCount.Add(1)
+		}
+	})
+	return int(pendingCount.Load())
+}
+
+func (s *Service) confirmZones(ctx context.Context, shard wire.ShardID) error {
+	_, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(struct{}, error)) {
+		operations.ConfirmZones(shard, func(err error) { done(struct{}{}, err) })
+	})
+	return err
 }
 
 // raiseCatalogFloors makes the data shards refuse writes that an older catalog authorized. It returns the

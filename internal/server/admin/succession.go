@@ -200,9 +200,12 @@ func setSuccessor(record *wire.Succession, ownID string, list publicapi.Endpoint
 	return nil
 }
 
-// checkSuccessionAllows refuses an update that would outdate what the successor has taken over.
+// checkSuccessionAllows refuses an update that would outdate what the successor has taken over. The roster of a retired
+// cluster is fixed too, because its nodes direct clients, and no revocation in the successor protects them.
 func checkSuccessionAllows(record wire.Succession, update api.CatalogUpdate) error {
-	if record.IsRetired() && len(update.PutTokens)+len(update.DeleteTokens) > 0 {
+	// RevokeTokens checks an update that deletes tokens.
+	createsTokens := len(update.PutTokens) > 0 && len(update.DeleteTokens) == 0
+	if record.IsRetired() && (createsTokens || len(update.PutNodes)+len(update.DeleteNodes) > 0) {
 		return newRetiredError(record)
 	}
 	if update.Restore != nil {

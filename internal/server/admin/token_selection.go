@@ -75,6 +75,9 @@ func newIDMatcher(stored []wire.Token, actor wire.Token, request adminapi.Revoke
 			parents, isParent[token.GetLineageID()] = append(parents, token), true
 		}
 	}
+	if isRequested.containsAny(actor.EarlierIDs.GetIDs()) {
+		isParent[actor.GetLineageID()] = true
+	}
 	isInferred := func(token wire.Token) bool {
 		return hasUnrecordedCreator(token, actor, validIDs) && slices.ContainsFunc(parents, func(parent wire.Token) bool {
 			return mayHaveCreated(parent, token) && (actor.Ancestors != "" || !mayHaveCreated(parent, actor) || !mayHaveCreated(actor, token))
@@ -93,12 +96,12 @@ func newIDMatcher(stored []wire.Token, actor wire.Token, request adminapi.Revoke
 	}
 }
 
-// hasAncestor reports whether token descends from one of parents, other than through actor. The first token does not
-// count, because every token descends from it.
+// hasAncestor reports whether token descends from one of parents, other than through actor. A predecessor of actor counts
+// as actor unless their lineage is among parents. The first token does not count, because every token descends from it.
 func hasAncestor(token wire.Token, parents idSet, actor wire.Token) bool {
-	ids := token.Ancestors.GetIDs()
+	ids, actorID := token.Ancestors.GetIDs(), GetTokenID(actor.Hash)
 	for index, lineageID := range slices.Backward(token.AncestorLineages.GetIDs()) {
-		if lineageID == actor.GetLineageID() && !parents[GetTokenID(actor.Hash)] {
+		if !parents[actorID] && (ids[index] == actorID || lineageID == actor.GetLineageID() && !parents[lineageID]) {
 			return false
 		}
 		if parents[ids[index]] || parents[lineageID] {

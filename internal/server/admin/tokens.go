@@ -42,10 +42,26 @@ func getIssuers(token wire.Token) []string {
 	return strings.Split(token.Issuer, issuerSeparator)
 }
 
-// IsSamePerson compares names without case and in Unicode form NFKC, so that two spellings that look alike
-// do not spare a token.
+// IsSamePerson compares names without case, invisible characters and repeated spaces, and in Unicode form NFKC, so that two
+// spellings that look alike do not spare a token.
 func IsSamePerson(first, second string) bool {
+	first, second = removeInvisibleCharacters(first), removeInvisibleCharacters(second)
 	return haveSimilarLengths(first, second) && strings.EqualFold(norm.NFKC.String(first), norm.NFKC.String(second))
+}
+
+// removeInvisibleCharacters also replaces each run of white space with one space.
+func removeInvisibleCharacters(name string) string {
+	followsSpace := true
+	return strings.TrimSuffix(strings.Map(func(character rune) rune {
+		isSpace := unicode.IsSpace(character)
+		if isSpace && followsSpace || unicode.In(character, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point) {
+			return -1
+		}
+		if followsSpace = isSpace; isSpace {
+			return ' '
+		}
+		return character
+	}, name), " ")
 }
 
 // haveSimilarLengths is a cheap necessary condition for IsSamePerson: a character in form NFKC decomposes into at most 4.
@@ -77,7 +93,7 @@ func foldName(name string) string {
 			least = min(least, other)
 		}
 		return least
-	}, norm.NFKC.String(name))
+	}, norm.NFKC.String(removeInvisibleCharacters(name)))
 }
 
 // isFirstToken reports whether token is that of the cluster file, or replaced it under format version 1 or 2.

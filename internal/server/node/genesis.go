@@ -52,7 +52,7 @@ func NewGenesis(roster []config.RosterEntry, options GenesisOptions) (genesis wi
 	}
 	genesis.Settings = options.Faults.ApplyTo(genesis.Settings)
 	dimensions := placement.NewZoneSizes(genesis.Nodes).GetDimensions(genesis.ShardCount)
-	return genesis, token, cmp.Or(config.CheckAddressFamily(genesis.Nodes), dimensions.CheckFaults(options.Faults))
+	return genesis, token, cmp.Or(config.CheckAddressFamily(genesis.Nodes), config.CheckZoneSpellings(nil, genesis.Nodes), dimensions.CheckFaults(options.Faults))
 }
 
 // Validate checks the options for a cluster of nodeCount nodes.

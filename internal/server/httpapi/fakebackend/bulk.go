@@ -45,5 +45,8 @@ func (backend *Backend) UpdateMetadata(_ wire.ShardID, update wire.MetadataUpdat
 	done(nil)
 }
 
+// ConfirmZones implements api.Operations.
+func (backend *Backend) ConfirmZones(_ wire.ShardID, done func(error)) { done(nil) }
+
 // ProbeDiskSpace implements api.Operations.
 func (backend *Backend) ProbeDiskSpace(done func(bool, error)) { done(false, nil) }
