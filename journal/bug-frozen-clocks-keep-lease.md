@@ -19,4 +19,15 @@ and the same messages are delayed. The majority sees the same clocks, disks and 
 
 These were analysed, not built. The operator can rule the first run out by powering the removed machines off.
 
+**Evidence from outside.** The proof covers only the nodes, so a review asked about the clocks of clients and peers.
+
+| Evidence | Result |
+|---|---|
+| The machine shows the pause | Built. A node [restarts](bug-memory-snapshot-repeats-state.md), and so loses its lease, when the hypervisor's generation counter changes. A corrected wall clock already ended the lease. |
+| A write ID is far ahead | Already so. Only the system shard can record that lead, and it refuses removed nodes (`TestOldGroupWithFrozenClocksSavesNoWriteWithACurrentID`). |
+| A peer's time is far ahead | It cannot help. A peer that knows of the removal drops the frozen node's datagrams, and one that does not has no lease to give after 30 s. The frozen nodes still have each other. |
+| A client refuses a lease that has expired by its own clock | To a client, a node that was frozen for a minute equals its own clock being a minute fast. Readers with such clocks would get no answer from a healthy cluster. |
+| A client's time makes the node renew its lease first | Only a new proof would count, so any reader could make each of its reads ask the system shard, as in the second option above. |
+| A client refuses a lower generation than it has seen | It would work for a client that has read the shard since the reset, and for no new one or plain HTTP. Not built. |
+
 **Test.** The expected failure `TestFrozenClocksGiveTheOldGroupNoLease`.

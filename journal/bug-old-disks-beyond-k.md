@@ -51,6 +51,8 @@ A member that missed a seal keeps that log at least 4 s longer, and reads from t
 
 ## What remains
 
+A [counter outside the directory](rollback-counter.md) later turned most old disks into new ones, for which the shard gives errors. These cases need snapshots that it misses.
+
 | Case | Why |
 |---|---|
 | Every disk that had the write is old (`--all-copies`). | The disks equal those of a run in which the write was never sent. No rule can tell them apart. |

@@ -14,6 +14,8 @@ At first, empty disks counted towards those. A process on a disk that has not be
 not close that: at about that share, the system shard's own old group recovers and gives leases. It would also make every shard unreadable for good after a power loss
 that destroys the system shard. With every disk rolled back, the nodes are in a state from before the reset, so no rule can tell.
 
+A disk that the [rollback counter](rollback-counter.md) detects counts as empty, so this needs snapshots that it misses.
+
 **Proof.** Compare two runs. In one, the power fails before the reset, and the nodes of a set restart without the rest. In the other, the reset completes, and the same nodes
 restart from images of that moment, without the rest. They have the same disks and receive the same messages. In the first run they must serve, once they are 90% of the roster, or two of three zones.
 So they serve in the second too. A higher threshold would only move the bound, and give up the loss of a zone.

@@ -69,6 +69,7 @@ func growAndRollBackFirstNode(t *testing.T) *testCluster {
 	c.nodes[0].stop(t)
 	requireNoError(t, os.RemoveAll(c.getNodePath(0, "data")))
 	requireNoError(t, os.Rename(c.getPath("snapshot"), c.getNodePath(0, "data")))
+	requireNoError(t, os.Remove(c.getNodePath(0, "data.counter")))
 	c.writeFile("node-0/cluster.yaml", oldClusterFile)
 	return c
 }

@@ -59,12 +59,22 @@ func runServe(command *cobra.Command, configPath string, isSingleNodeConfirmed b
 		command.SetErr(exitLogWriter{logger, queue})
 	}
 	return runWithStopTimeout(ctx, configuration.ShutdownDelay+node.DrainTimeout+closeTimeout, func() error {
+		return runNode(ctx, configuration, logger)
+	})
+}
+
+// runNode starts the node again after node.ErrResumed, because a step of the clocks must need no supervisor.
+func runNode(ctx context.Context, configuration config.Node, logger *slog.Logger) error {
+	for {
 		running, err := node.Start(configuration, logger)
 		if err != nil {
 			return err
 		}
-		return running.Wait(ctx)
-	})
+		if err = running.Wait(ctx); !errors.Is(err, node.ErrResumed) {
+			return err
+		}
+		logger.Warn("node restarts", "cause", err)
+	}
 }
 
 // exitLogWriter logs the message with which the process exits, so that it has the format of the other lines.

@@ -15,7 +15,7 @@ const firstCopySequenceFormat = 2
 
 // startRefill verifies the node's copies, and restores those that the disk lacks. CopySequences reveal an old image. A
 // disk refills every shard if it is new, or may lack copies of format version 1, which have no copy sequences.
-func (n *Node) startRefill(genesis *wire.Genesis) error {
+func (n *Node) startRefill(genesis *wire.Genesis, hasOldDisk bool) error {
 	markerFormat := 0
 	err := n.endpoint.Disk.Scan([]byte(refilledKey), func(_, value []byte) error {
 		err := wire.DecodeDiskRecord(value, &wire.Acknowledgement{})
@@ -24,6 +24,10 @@ func (n *Node) startRefill(genesis *wire.Genesis) error {
 		}
 		return err
 	})
+	if hasOldDisk {
+		markerFormat = 0
+		n.endpoint.Disk.Write([]env.Mutation{{Kind: env.MutationDelete, Key: []byte(refilledKey)}}, func() {})
+	}
 	n.hasNewDisk = markerFormat == 0 && !n.hasFirstDisk(genesis)
 	switch isFormat1Cluster := genesis.FirstVersion == 0; {
 	case err != nil:

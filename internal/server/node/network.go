@@ -14,7 +14,8 @@ import (
 // RunAfterBatch callbacks have run, which env.Clock forbids. Only the event loop uses it.
 type batchedNetwork struct {
 	env.Network
-	held []heldMessage
+	held       []heldMessage
+	resumption *resumptionDetector
 	// runOnLoop is called from other goroutines.
 	runOnLoop func(task func())
 }
@@ -34,9 +35,12 @@ func (n *batchedNetwork) ProbeStream(to wire.NodeID, onOpen func()) {
 	n.Network.ProbeStream(to, func() { n.runOnLoop(onOpen) })
 }
 
+// releaseMessages drops the messages of a process that may have lost part of its past.
 func (n *batchedNetwork) releaseMessages() {
-	for _, message := range n.held {
-		n.Network.Send(message.to, message.payload)
+	if !n.resumption.hasResumed() {
+		for _, message := range n.held {
+			n.Network.Send(message.to, message.payload)
+		}
 	}
 	clear(n.held)
 	n.held = n.held[:0]

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -28,6 +29,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/storage"
 	"github.com/jorvik-press/shiftkv/internal/server/transport"
 )
+
+// counterFileName is storage.Options.CounterFile, beside the key file.
+const counterFileName = "data.counter"
 
 // Node is a running node. Its methods are goroutine-safe.
 type Node struct {
@@ -80,6 +84,7 @@ func StartOnFileSystem(configuration config.Node, logger *slog.Logger, fileSyste
 	limitRuntimeMemory(divided.memoryLimit)
 	raiseTimerSlack()
 	n := &Node{logger: logger.With("node", loaded.self.ID), resources: divided, shutdownDelay: configuration.ShutdownDelay}
+	n.network.resumption = newResumptionDetector(newMachineStateReader(), getSuspendedTime)
 	if n.loop, err = eventloop.NewWithSystemTimer(eventloop.Hooks{EndBatch: n.endBatch, Flush: n.flushBatch}); err != nil {
 		return nil, err
 	}
@@ -102,6 +107,7 @@ func (n *Node) startComponents(configuration config.Node, loaded identity, fileS
 			ClusterID: loaded.genesis.ClusterID, NodeID: loaded.self.ID, PublicKey: config.GetPublicKey(loaded.privateKey),
 			RetiredKeys: listRetiredPublicKeys(configuration.KeyFile),
 		},
+		CounterFile:         filepath.Join(filepath.Dir(configuration.KeyFile), counterFileName),
 		FileSystem:          fileSystem,
 		Loop:                n.loop,
 		CacheSize:           n.resources.storageCacheSize,
@@ -191,7 +197,7 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 		var err error
 		n.core, err = core.New(environment, core.Config{
 			NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: n.resources.cacheSize, MemoryLimit: n.resources.memoryLimit, SoftwareVersion: release.GetVersion(),
-			MaxFollowers: n.resources.getMaxFollowers(),
+			MaxFollowers: n.resources.getMaxFollowers(), HasOldDisk: n.store.WasRolledBack(),
 		})
 		if n.served.Node = n.core; err == nil {
 			n.core.AddReporter(n.served.reportReadiness)
@@ -266,13 +272,15 @@ func (n *Node) GetTransportCounters() transport.Counters { return n.transport.Ge
 // GetSentDatagramCounts returns the totals by kind.
 func (n *Node) GetSentDatagramCounts() map[string]uint64 { return n.transport.GetSentDatagramCounts() }
 
-// Wait blocks until ctx ends, or the store or the transport fails, and then stops the node.
+// Wait blocks until ctx ends, the store or the transport fails, or ErrResumed occurs, and then stops the node.
 // When ctx ends, the node fails /readyz but serves for its shutdown delay, the requests in progress then get
 // DrainTimeout while its peers take over its work, and the result is nil. Wait must be called exactly once.
 func (n *Node) Wait(ctx context.Context) error {
 	drainTimeout, waitForHandover := DrainTimeout, func() {}
 	var failure error
 	select {
+	case failure = <-n.network.resumption.failures:
+		drainTimeout = 0
 	case failure = <-n.transport.Failures():
 		drainTimeout = 0
 	case <-ctx.Done():

@@ -32,6 +32,8 @@ type Options struct {
 	MaxQueuedWriteBytes int64
 	// MaxOpenFiles limits the tables that stay open. Zero selects Pebble's default.
 	MaxOpenFiles int
+	// CounterFile, unless empty, is a path outside Directory at which the store records how far the directory has advanced.
+	CounterFile string
 	// FileSystem is nil for that of the operating system.
 	FileSystem vfs.FS
 }
@@ -57,6 +59,8 @@ type Store struct {
 	checker         tableChecker
 	scrubber        *scrubber
 	diskID          wire.DiskID
+	counter         *rollbackCounter
+	wasRolledBack   bool
 	cacheSize       int64
 	fileLimit       int
 
@@ -125,7 +129,7 @@ func Open(options Options) (*Store, error) {
 		if err := store.lockDirectory(); err != nil {
 			return err
 		}
-		if err := store.openAs(options.Owner); err != nil {
+		if err := store.openAs(options.Owner, options.CounterFile); err != nil {
 			return errors.Join(err, store.closeFiles())
 		}
 		return nil
@@ -137,6 +141,9 @@ func Open(options Options) (*Store, error) {
 	store.workers.Go(store.runWriter)
 	store.workers.Go(store.runTableChecker)
 	store.workers.Go(store.runScrubber)
+	if store.counter != nil {
+		store.workers.Go(store.runRollbackCounter)
+	}
 	for range readerCount {
 		store.workers.Go(store.runReader)
 	}
@@ -173,7 +180,7 @@ func newStore(options Options) *Store {
 
 // openAs writes the identity file after the database exists. So a database that is missing beside an
 // identity file is damage, and never an empty store under a disk ID that peers know.
-func (s *Store) openAs(owner Owner) error {
+func (s *Store) openAs(owner Owner, counterFile string) error {
 	stored, exists, err := readIdentity(s.fileSystem, s.directory)
 	if err != nil {
 		return err
@@ -202,6 +209,16 @@ func (s *Store) openAs(owner Owner) error {
 	}
 	if err := s.openSyncedPosition(); err != nil {
 		return err
+	}
+	if counterFile != "" {
+		var isBehind bool
+		if s.counter, isBehind, err = loadRollbackCounter(s.fileSystem, s.directory, counterFile, owner); err != nil {
+			return err
+		}
+		if s.wasRolledBack = isBehind && !isEmpty; s.wasRolledBack {
+			claimed.DiskID = drawDiskID()
+			s.logger.Warn("the data directory is older than the one that this node last used, so it counts as a new disk", "directory", s.directory, "counter_file", counterFile)
+		}
 	}
 	s.diskID = claimed.DiskID
 	if isEmpty {
