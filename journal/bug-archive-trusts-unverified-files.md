@@ -4,10 +4,10 @@
 
 | Script | Symptom | Fix | Test |
 |---|---|---|---|
-| `pruning_deletes_last_intact_base` | The only intact base was pruned. | Every remaining file is verified first, and the kept base is read again. | `TestPruningVerifiesKeptBase` |
+| `pruning_deletes_last_intact_base` | The only intact base was pruned. | Every remaining file is verified first, and the kept base is read again. The first version omitted an active segment that had failed to resume. | `TestPruningVerifiesKeptBase`, `TestPruningVerifiesActiveSegmentThatDoesNotResume` |
 | `older_manifest_deletes_newer_archive_files` | Four newer bases were deleted. | More unlisted data than one commit can leave moves to a subdirectory, with the end of the active segment. | `TestOlderManifestDeletesNoNewerData` |
 | `deleted_archive_file_reported_restorable` | `status` exited with 0 without a base, and changes went to an unlinked segment. | The status lists the directory, and the manifest records damage and a failed base. Each update checks the paths of the lock and the active segment, which is rewritten from its descriptor. | `TestStatusReportsAbsentFileAndFailedBase`, `TestRunningFollowerRewritesDeletedSegment`, `TestFollowerStartsAgainInReplacedDirectory` |
-| `damaged_base_hides_intact_older_base` | No later point was restorable. | A restore verifies its base first, and falls back to older ones. | `TestRestoreUsesOlderBase` |
+| `damaged_base_hides_intact_older_base` | No later point was restorable. | A restore verifies its base first, and falls back to older ones. `undo` and `history` omit a base that is known to be unusable. | `TestRestoreUsesOlderBase`, `TestUndoAndHistoryUseAnotherBase` |
 | `unversioned_base_blocks_shard_restore` | `restore --shard` refused the archive. | Such a base counts as failed if there is another, and a restore prefers a versioned one. | `TestUnversionedBaseDoesNotFollowAnother` |
 | `temporary_read_error_causes_gap` | One `EIO` discarded a valid cursor. | A read error is no damage, and is retried. After damage, a new period continues the cursor. | `TestReadErrorIsNoDamage`, `TestDamagedActiveSegmentLosesNoLaterChange` |
 

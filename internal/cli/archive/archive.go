@@ -79,6 +79,17 @@ func (a *Archive) getBaseFile(listed base) baseFile {
 	return a.manifest.newBaseFile(a.directory, a.temporaryDirectory, listed)
 }
 
+// listUsablePeriods omits the bases that are known to be unusable, unless a period has no other.
+func (a *Archive) listUsablePeriods() []period {
+	periods, unusable := slices.Clone(a.manifest.Periods), a.manifest.findUnusableFiles(a.directory)
+	for index, p := range periods {
+		if usable := slices.DeleteFunc(slices.Clone(p.Bases), func(listed base) bool { return unusable[getBaseName(listed.Segment)] != "" }); len(usable) > 0 {
+			periods[index].Bases = usable
+		}
+	}
+	return periods
+}
+
 // listSegmentsFrom returns the segments of a period from the one with number on.
 func (a *Archive) listSegmentsFrom(periodIndex, number int) []segmentFile {
 	return a.segments[periodIndex][number-a.manifest.Periods[periodIndex].FirstSegment:]

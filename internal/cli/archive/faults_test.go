@@ -382,3 +382,39 @@ func TestNewestStateDuringRestoreIsRefused(t *testing.T) {
 		w.requireState(instant, "", valueMap{"key": "before"})
 	})
 }
+
+func TestPruningVerifiesActiveSegmentThatDoesNotResume(t *testing.T) {
+	runFaultTest(t, func(t *testing.T, a *faultyArchive) {
+		a.startFollowing()
+		a.addBase()
+		a.stopFollowing()
+		hiddenPath := filepath.Join(t.TempDir(), "hidden")
+		requireNoError(t, errors.Join(os.Rename(a.getPath(getSegmentName(3)), hiddenPath), os.Mkdir(a.getPath(getSegmentName(3)), 0o700)))
+		a.options.Retention = time.Second
+		if a.startFollowing(); a.getStatus().BaseCount != 2 || a.getStatus().IsRestorable {
+			t.Errorf("got %+v", a.getStatus())
+		}
+		requireNoError(t, errors.Join(os.Remove(a.getPath(getSegmentName(3))), os.Rename(hiddenPath, a.getPath(getSegmentName(3)))))
+		if time.Sleep(maxRetryDelay); !a.getStatus().IsRestorable || len(a.getStatus().UnusableFiles)+len(a.getStatus().Gaps) > 0 {
+			t.Errorf("got %+v", a.getStatus())
+		}
+	})
+}
+
+func TestUndoAndHistoryUseAnotherBase(t *testing.T) {
+	for _, name := range []string{getBaseName(2), getBaseName(3)} {
+		runFaultTest(t, func(t *testing.T, a *faultyArchive) {
+			a.write(newsroom, "key", "genuine")
+			a.startFollowing()
+			a.addBase()
+			since := time.Now()
+			a.write(thief, "key", "forged")
+			a.stopFollowing()
+			requireNoError(t, os.Remove(a.getPath(name)))
+			a.requireUndo(UndoOptions{Since: since}, true, map[string]UndoOutcome{"key": OutcomeRestored})
+			requireNoError(t, a.readArchive(func(opened *Archive) error {
+				return opened.VisitHistory(t.Context(), "key", func(HistoryEvent) error { return nil })
+			}))
+		})
+	}
+}

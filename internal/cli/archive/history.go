@@ -28,7 +28,7 @@ func (a *Archive) GetInitialGap() Gap { return a.manifest.getInitialGap() }
 // VisitHistory passes the events of key to visit, oldest first. Of each period's bases it reads the first, because the
 // changes determine the others.
 func (a *Archive) VisitHistory(ctx context.Context, key string, visit func(HistoryEvent) error) (err error) {
-	for periodIndex, p := range a.manifest.Periods {
+	for periodIndex, p := range a.listUsablePeriods() {
 		for _, segment := range a.segments[periodIndex] {
 			if err == nil && len(p.Bases) > 0 && p.Bases[0].Segment == segment.number {
 				err = a.visitBaseState(ctx, p.Bases[0], key, visit)

@@ -51,15 +51,15 @@ func (f *follower) maintainFiles(ctx context.Context, s *store) error {
 }
 
 // verifyFile records in the manifest whether file is usable, and reports whether that has changed. It repairs the index.
-// The store itself checks the active segment.
+// The store itself checks the segment that it has open.
 func (f *follower) verifyFile(ctx context.Context, s *store, file *dataFile) (hasChanged bool, _ error) {
 	info, _ := os.Stat(file.path) // verifyContent gets the same error.
 	previous, wasVerified := f.verifiedFiles[file.path]
-	if file.isActive || wasVerified && isUnmodified(previous.info, info) && (previous.retryAt.IsZero() || time.Now().Before(previous.retryAt)) {
+	if file.isActive && s.hasActiveSegment() || wasVerified && isUnmodified(previous.info, info) && (previous.retryAt.IsZero() || time.Now().Before(previous.retryAt)) {
 		return false, nil
 	}
 	err := file.verifyContent(ctx)
-	if err == nil && (!file.hasIndexFile() || file.verifyIndex(ctx) != nil) {
+	if err == nil && !file.isActive && (!file.hasIndexFile() || file.verifyIndex(ctx) != nil) {
 		if err := file.saveIndex(ctx); err != nil && ctx.Err() == nil {
 			f.ReportEvent(fmt.Sprintf("An index is missing or damaged until the next start: %v", err))
 		}
@@ -81,7 +81,9 @@ func (f *follower) verifyFile(ctx context.Context, s *store, file *dataFile) (ha
 			return false, err
 		}
 	}
-	f.verifiedFiles[file.path] = verified
+	if !file.isActive {
+		f.verifiedFiles[file.path] = verified
+	}
 	return hasChanged, nil
 }
 

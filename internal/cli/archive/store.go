@@ -74,9 +74,17 @@ func (s *store) resumeActiveSegment() error {
 		s.active = nil
 		return errors.Join(fmt.Errorf("read %q: %w", segment.path, err), file.Close())
 	}
+	s.pending.setFileError(getSegmentName(last.LastSegment), "")
+	s.committed.setFileError(getSegmentName(last.LastSegment), "")
 	s.checker = newTimeChecker(&s.pending, s.clock)
 	s.activeInfo, err = file.Stat()
 	return err
+}
+
+func (s *store) hasActiveSegment() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.active != nil
 }
 
 func (s *store) close() {

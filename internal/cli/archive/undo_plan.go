@@ -38,7 +38,7 @@ type undoPeriod struct {
 
 func (a *Archive) newUndoPlanner(options UndoOptions, result *UndoResult) *undoPlanner {
 	planner := &undoPlanner{archive: a, options: options, result: result}
-	for periodIndex, p := range a.manifest.Periods {
+	for periodIndex, p := range a.listUsablePeriods() {
 		read := undoPeriod{segments: a.segments[periodIndex]}
 		if start, exists := p.findBase(options.Since); exists {
 			read = undoPeriod{base: new(a.getBaseFile(start)), segments: a.listSegmentsFrom(periodIndex, start.Segment)}
