@@ -34,7 +34,7 @@ func TestOldDataDirectoriesServeNoOldValueUntilAWaiver(t *testing.T) {
 		if status, body := sendRequest(http.MethodGet, c.getURL(0)+"/v1/kv/key", "", ""); status == http.StatusOK {
 			t.Fatalf("a read returned %q after the write of \"new\"", body)
 		}
-		return strings.Contains(c.runCommand("status"), "nodes [0 1]")
+		return strings.Contains(c.runCommand("status"), "nodes [0 1]; start them")
 	})
 
 	const waiver = "node recover-without 0 1 --accept-data-loss"

@@ -58,11 +58,11 @@ type probedNode struct {
 	Health adminapi.NodeHealth `json:"health"`
 	// isRunning also covers a node that reports itself not ready because a third of its peers are down.
 	isRunning bool
+	// hasResponder covers any answer that may be a node's, such as a refusal under overload or of the handshake.
+	hasResponder bool
 	// isOtherResponder means that IsReady and isRunning describe another node with this public URL, such as a replacement.
 	isOtherResponder bool
 }
-
-func (node probedNode) hasAnsweredProbe() bool { return node.isRunning && !node.isOtherResponder }
 
 func (s *session) sendPublicRequest(ctx context.Context, clusterID, url string) (failover.PublicResponse, error) {
 	return s.settings.GetNetwork().GetPublic(ctx, clusterID, url, readinessTimeout)
@@ -70,16 +70,24 @@ func (s *session) sendPublicRequest(ctx context.Context, clusterID, url string) 
 
 // probeNodes requests /readyz at each node's public URL.
 func (s *session) probeNodes(ctx context.Context, roster adminapi.Roster) []probedNode {
+	return probeNodesThrough(ctx, s.settings.GetNetwork(), roster)
+}
+
+func probeNodesThrough(ctx context.Context, network failover.Network, roster adminapi.Roster) []probedNode {
 	nodes := make([]probedNode, len(roster.Nodes))
 	var probes errgroup.Group
 	probes.SetLimit(maxConcurrentProbes)
 	for index, node := range roster.Nodes {
 		nodes[index].Node = node
 		probes.Go(func() error {
-			response, err := s.sendPublicRequest(ctx, roster.ClusterID, node.PublicURL+publicapi.ReadinessPath)
+			response, err := network.GetPublic(ctx, roster.ClusterID, node.PublicURL+publicapi.ReadinessPath, readinessTimeout)
 			if err != nil {
+				nodes[index].hasResponder = failover.IsHandshakeRefusal(err)
 				return err
 			}
+			// The error page of a proxy names no problem, and a node of another cluster answers 421.
+			isProblem := response.Header.Get(publicapi.ProblemHeader) != "" && response.Status != http.StatusMisdirectedRequest
+			nodes[index].hasResponder = isProblem || response.Status == http.StatusOK
 			nodes[index].IsReady = response.Status == http.StatusOK
 			nodes[index].isRunning = nodes[index].IsReady || response.Header.Get(publicapi.ProblemHeader) == publicapi.ErrNotReady.Type
 			responderID := response.Header.Get(publicapi.NodeIDHeader)
@@ -91,14 +99,14 @@ func (s *session) probeNodes(ctx context.Context, roster adminapi.Roster) []prob
 	return nodes
 }
 
-// findRunningNodes returns the nodes of roster that answer at their public URL. It repeats a probe that another node
-// has answered, because a load balancer may select this one later.
+// findRunningNodes returns the nodes of roster that answer at their public URL, with any certificate. It repeats a probe that
+// another node has answered, because a load balancer may select this one later.
 func (s *session) findRunningNodes(ctx context.Context, roster adminapi.Roster) (ids []wire.NodeID) {
 	for range maxProbeRounds {
-		nodes := s.probeNodes(ctx, roster)
+		nodes := probeNodesThrough(ctx, s.settings.GetNetwork().SkipVerification(), roster)
 		roster.Nodes = nil
 		for _, node := range nodes {
-			if node.hasAnsweredProbe() {
+			if node.hasResponder && !node.isOtherResponder {
 				ids = append(ids, node.ID)
 			} else if node.isOtherResponder {
 				roster.Nodes = append(roster.Nodes, node.Node)

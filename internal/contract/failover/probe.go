@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -55,6 +56,21 @@ func (network Network) GetPublic(ctx context.Context, clusterID, url string, tim
 	return result, errors.Join(err, response.Body.Close())
 }
 
+// SkipVerification returns a network that accepts any certificate. It is only for a GetPublic that asks whether a node is
+// behind that certificate, which a failed handshake would hide.
+func (network Network) SkipVerification() Network {
+	network.TLSConfig = &tls.Config{MinVersion: tls.VersionTLS12, InsecureSkipVerify: true} //nolint:gosec // The request has no secret.
+	return network
+}
+
+// IsHandshakeRefusal reports that a server has answered a TLS handshake with an alert, or in another protocol.
+func IsHandshakeRefusal(err error) bool {
+	_, isOtherProtocol := errors.AsType[tls.RecordHeaderError](err)
+	// Package tls reports a received alert with an unexported type, inside this operation.
+	operation, isOperation := errors.AsType[*net.OpError](err)
+	return isOtherProtocol || isOperation && operation.Op == "remote error"
+}
+
 // ErrUnknownAuthority is the result of ProbePublicURL if the URL serves the cluster with a current certificate for its
 // host, whose authority the caller does not know. Clients may know it.
 var ErrUnknownAuthority = errors.New("the certificate is from an unknown authority, or its chain is incomplete")
@@ -70,9 +86,7 @@ func (network Network) ProbePublicURL(ctx context.Context, clusterID, baseURL st
 	if network.TLSConfig != nil {
 		authorities = append(authorities, network.TLSConfig.RootCAs)
 	}
-	// The request has no secret, and verifyChain follows. A failed handshake would hide whether a node is behind the certificate.
-	network.TLSConfig = &tls.Config{MinVersion: tls.VersionTLS12, InsecureSkipVerify: true} //nolint:gosec // See above.
-	response, err := network.GetPublic(ctx, clusterID, base.String()+publicapi.LivenessPath, ConnectTimeout)
+	response, err := network.SkipVerification().GetPublic(ctx, clusterID, base.String()+publicapi.LivenessPath, ConnectTimeout)
 	switch {
 	case err != nil:
 		return err
