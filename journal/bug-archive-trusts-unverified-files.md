@@ -13,7 +13,8 @@
 
 `TestListedPointsSurviveRandomFaults` mixes these faults with kills and clock steps. `-archive-seeds` runs more seeds.
 
-**Cost.** The follower reads the whole archive after each start, for at most about half of the time, and a restore reads its base twice. Neither was measured on a large archive.
+**Cost.** The follower reads the whole archive after each start, for at most about half of the time, and a restore reads its base twice. With the pauses and the signatures, it indexed a backlog at 90,000 changes a second instead of 169,000, in one run each of `BenchmarkLargeArchive` on a busy machine.
+It indexes the newest segment first, so the benchmark now waits for all indexes: it had stopped the follower early, and measured reads without them at 7 to 13 s.
 
 **Limits.** `status` reads no content, so it learns of a disk's silent fault only from the follower's next start or pruning. A manifest that is exactly one commit old looks like a crash.
 

@@ -3,6 +3,7 @@ package archive
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,7 +51,7 @@ func BenchmarkLargeArchive(b *testing.B) {
 	b.Logf("archived %.0f changes a second", changeCount/time.Since(startedAt).Seconds())
 	waitForStatus(func(Status) bool {
 		loaded, _ := loadManifest(a.directory)
-		return loaded.newSegmentFile(a.directory, loaded.getLastPeriod().LastSegment-1).hasIndexFile()
+		return !slices.ContainsFunc(loaded.listFiles(a.directory), func(file *dataFile) bool { return !file.isActive && !file.hasIndexFile() })
 	})
 	b.Logf("indexed %.0f changes a second", changeCount/time.Since(startedAt).Seconds())
 	a.stopFollowing()
