@@ -6,17 +6,19 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
 // stopHoldersOfThreeCopies saves a value while 3 of 100 nodes are active, and activates the others. Before any repair,
 // absentCount nodes become absent, with one of its holders. It then requests a batch of the other two holders, and
 // stops the approved nodes. It returns an error if the value is unreadable afterwards. Without isCounted, the batch
 // precedes the count of the copies that follows the absence.
-func stopHoldersOfThreeCopies(t *testing.T, absentCount int, isCounted bool) error {
-	f := startFixture(t, newCopiesConfig(100))
+func stopHoldersOfThreeCopies(t *testing.T, format wire.Format, absentCount int, isCounted bool) error {
+	config := newCopiesConfig(100)
+	config.Settings.Format = format
+	f := startFixture(t, config)
 	joiningNodes := f.ListNodes()[3:]
 	f.setDraining(true, joiningNodes...)
 	write := f.save(f.NewPut(0, objectSize))
@@ -38,7 +40,11 @@ func stopHoldersOfThreeCopies(t *testing.T, absentCount int, isCounted bool) err
 	verdict, err := f.ApproveStopBatch(via, holders[1:])
 	f.require(err == nil, "the stop check failed: %v", err)
 	if verdict.Obstacle != "" {
-		f.require(verdict.Obstacle == "an object has only 2 of 16 copies", "got the unrelated obstacle %q", verdict.Obstacle)
+		expected := "an object has only 2 of 16 copies"
+		if !isCounted {
+			expected = "the copies in 1 pages have not been counted since the last node change"
+		}
+		f.require(verdict.Obstacle == expected, "got the unrelated obstacle %q", verdict.Obstacle)
 		return nil
 	}
 	f.Crash(verdict.IDs...)
@@ -50,7 +56,7 @@ func stopHoldersOfThreeCopies(t *testing.T, absentCount int, isCounted bool) err
 
 func TestBatchKeepsTheLastCopiesWhileOneNodeIsAbsent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if err := stopHoldersOfThreeCopies(t, 1, true); err != nil {
+		if err := stopHoldersOfThreeCopies(t, sim.PreviousFormat, 1, true); err != nil {
 			t.Error(err)
 		}
 	})
@@ -58,12 +64,16 @@ func TestBatchKeepsTheLastCopiesWhileOneNodeIsAbsent(t *testing.T) {
 
 func TestBatchKeepsTheLastCopiesWhileManyNodesAreAbsent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "bug-batch-stops-last-copies", stopHoldersOfThreeCopies(t, 10, true))
+		if err := stopHoldersOfThreeCopies(t, wire.FormatVersion, 10, true); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
 func TestBatchKeepsTheLastCopiesBeforeAnAbsenceIsCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "bug-batch-stops-last-copies", stopHoldersOfThreeCopies(t, 1, false))
+		if err := stopHoldersOfThreeCopies(t, wire.FormatVersion, 1, false); err != nil {
+			t.Error(err)
+		}
 	})
 }

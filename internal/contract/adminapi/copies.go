@@ -13,6 +13,7 @@ type CopySummary struct {
 	MinCopyCount             int          `json:"min_copy_count"`
 	UnderReplicatedPageCount int          `json:"under_replicated_page_count"`
 	UncountedPageCount       int          `json:"uncounted_page_count"`
+	HasFewHolders            bool         `json:"has_few_holders,omitempty"`
 }
 
 // GetCopyCount returns the number of copies that an object has while every node is up.
@@ -25,6 +26,7 @@ func (status ClusterStatus) SummarizeCopies() CopySummary {
 	total := CopySummary{MinCopyCount: status.GetCopyCount()}
 	for _, shard := range status.Shards {
 		total.UncountedPageCount += shard.Copies.UncountedPageCount
+		total.HasFewHolders = total.HasFewHolders || shard.Copies.HasFewHolders
 		if total.UnderReplicatedPageCount += shard.Copies.UnderReplicatedPageCount; shard.Copies.UnderReplicatedPageCount > 0 {
 			total.MinCopyCount = min(total.MinCopyCount, shard.Copies.MinCopyCount)
 		}

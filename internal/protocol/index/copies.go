@@ -43,7 +43,7 @@ func (s *State) applyPageCopies(updates []wire.PageCopies) {
 		if page.Object.Seed != update.Seed || page.Revision != update.Revision {
 			continue
 		}
-		page.MinCopyCount, page.CountedVersion = update.MinCopyCount, update.CountedVersion
+		page.MinCopyCount, page.CountedVersion, page.HasFewHolders = update.MinCopyCount, update.CountedVersion, update.HasFewHolders
 		if repair := update.Repair; repair != nil {
 			page.Object.Holders, page.Substitutes, page.Revision = repair.Holders, repair.Substitutes, page.Revision+1
 			for _, record := range repair.Recent {
@@ -70,20 +70,23 @@ type CopyShortfall struct {
 	// ByCopyCount has, at each index below the target count, the pages whose key range has that least copy count.
 	ByCopyCount   [][]*wire.Page
 	holderVersion wire.Version
+	hasFewHolders bool
 }
 
 // GetCopyShortfall compares the page table and recent with holders.
 func (s *State) GetCopyShortfall(holders *placement.HolderSet) CopyShortfall {
-	missingCounts := map[*wire.Page]int{}
+	missingCounts, hasFewHolders := map[*wire.Page]int{}, false
 	s.recent.VisitRecords("", "", func(record *wire.Record) {
 		if missingCount := holders.TargetCount - holders.GetMinCopyCount([]wire.Record{*record}); missingCount > 0 {
 			page := s.FindPage(record.Key)
 			missingCounts[page] = max(missingCounts[page], missingCount)
+			hasFewHolders = hasFewHolders || holders.HasFewHolders(record.Value.Holders)
 		}
 	})
 	shortfall := CopyShortfall{ByCopyCount: make([][]*wire.Page, holders.TargetCount), holderVersion: holders.Version}
 	for _, page := range s.pages.Values() {
 		count := holders.TargetCount - missingCounts[page]
+		hasFewHolders = hasFewHolders || page.HasFewHolders
 		switch {
 		case page.RecordCount == 0:
 		case page.CountedVersion < holders.Version:
@@ -95,12 +98,13 @@ func (s *State) GetCopyShortfall(holders *placement.HolderSet) CopyShortfall {
 			shortfall.ByCopyCount[count] = append(shortfall.ByCopyCount[count], page)
 		}
 	}
+	shortfall.hasFewHolders = hasFewHolders && holders.TargetCount == placement.MaxCopyCount && s.Metadata.Format >= wire.SafetyFormat
 	return shortfall
 }
 
 // GetSummary returns the totals of the shortfall.
 func (c CopyShortfall) GetSummary() wire.CopySummary {
-	summary := wire.CopySummary{HolderVersion: c.holderVersion, MinCopyCount: len(c.ByCopyCount), UncountedPageCount: len(c.Uncounted)}
+	summary := wire.CopySummary{HolderVersion: c.holderVersion, MinCopyCount: len(c.ByCopyCount), UncountedPageCount: len(c.Uncounted), HasFewHolders: c.hasFewHolders}
 	for count, pages := range c.ByCopyCount {
 		if summary.UnderReplicatedPageCount += len(pages); len(pages) > 0 {
 			summary.MinCopyCount = min(summary.MinCopyCount, count)

@@ -24,7 +24,17 @@ func (c *itemCoder) codePage(page, previous *wire.Page) {
 	codeInteger(c, &page.RecordCount, previous.RecordCount)
 	codeInteger(c, &page.OldestEpoch, page.Object.Epoch)
 	codeInteger(c, &page.OldestPlacedAt, page.Object.PlacedAt)
-	codeInteger(c, &page.MinCopyCount, previous.MinCopyCount)
+	// Before wire.SafetyFormat, this integer has only the count.
+	const fewHoldersBit = 1 << 8
+	packCount := func(row *wire.Page) uint16 {
+		if row.HasFewHolders {
+			return uint16(row.MinCopyCount) | fewHoldersBit
+		}
+		return uint16(row.MinCopyCount)
+	}
+	packed := packCount(page)
+	codeInteger(c, &packed, packCount(previous))
+	page.MinCopyCount, page.HasFewHolders = uint8(packed), packed&fewHoldersBit != 0
 	codeInteger(c, &page.CountedVersion, previous.CountedVersion)
 	codeText(c, &page.Substitutes, previous.Substitutes)
 	codeInteger(c, &page.Revision, 0)

@@ -108,7 +108,7 @@ func (r *repair) repairValues(done func()) {
 // commitRow repairs the page itself, and updates its row. It fails if the whole repair has changed nothing.
 func (r *repair) commitRow(page *wire.Page, substitutes wire.Substitutes, done func(error)) {
 	commitHolders := func(holders []wire.NodeID) {
-		update := r.maintainer.getPageCopies(page, wire.NewHolders(holders), r.records)
+		update := r.maintainer.getPageCopies(r.view.Shard, page, wire.NewHolders(holders), r.records)
 		if r.cost.WrittenBytes == 0 && update.MinCopyCount <= page.MinCopyCount {
 			done(api.ErrUnavailable)
 			return

@@ -86,8 +86,9 @@ func (m *Maintainer) countCopies(shard wire.ShardID, pages []*wire.Page, done fu
 	rpc.RunParallel(len(pages), copyParallelism, func(index int, done func(error)) {
 		m.objects.InspectPage(m.newOperation(shard), pages[index], "", func(inspection *wire.InspectPageReply, err error) {
 			if err == nil {
-				update := m.getPageCopies(pages[index], pages[index].Object.Holders, nil)
+				update := m.getPageCopies(shard, pages[index], pages[index].Object.Holders, nil)
 				update.MinCopyCount, update.CountedVersion = min(update.MinCopyCount, inspection.MinCopyCount), min(update.CountedVersion, inspection.CountedVersion)
+				update.HasFewHolders = update.HasFewHolders || inspection.HasFewHolders && m.marksFewHolders(shard)
 				updates = append(updates, update)
 			}
 			done(nil)
@@ -101,11 +102,16 @@ func (m *Maintainer) countCopies(shard wire.ShardID, pages []*wire.Page, done fu
 	})
 }
 
-func (m *Maintainer) getPageCopies(page *wire.Page, pageHolders wire.Holders, records []wire.Record) wire.PageCopies {
+func (m *Maintainer) marksFewHolders(shard wire.ShardID) bool {
+	return m.directory.GetDescriptor(shard).GetFormat() >= wire.SafetyFormat
+}
+
+func (m *Maintainer) getPageCopies(shard wire.ShardID, page *wire.Page, pageHolders wire.Holders, records []wire.Record) wire.PageCopies {
 	holders := m.directory.Catalog.Roster.Holders
 	return wire.PageCopies{
 		Start: page.Start, Seed: page.Object.Seed, Revision: page.Revision, CountedVersion: holders.Version,
-		MinCopyCount: uint8(min(holders.GetReportedCopyCount(pageHolders.GetNodes()), holders.GetMinCopyCount(records))),
+		MinCopyCount:  uint8(min(holders.GetReportedCopyCount(pageHolders.GetNodes()), holders.GetMinCopyCount(records))),
+		HasFewHolders: m.marksFewHolders(shard) && (page.RecordCount > 0 && holders.HasFewHolders(pageHolders) || holders.HasValueWithFewHolders(records)),
 	}
 }
 

@@ -258,8 +258,8 @@ func (r *rewrite) storePage(row *wire.Page, records []wire.Record, done func(err
 		if err == nil {
 			r.copies.sequences = append(r.copies.sequences, sequences...)
 			row.Object, row.OldestEpoch, row.OldestPlacedAt = *reference, reference.Epoch, reference.PlacedAt
-			copies := m.getPageCopies(row, reference.Holders, records)
-			row.MinCopyCount, row.CountedVersion = copies.MinCopyCount, copies.CountedVersion
+			copies := m.getPageCopies(r.view.Shard, row, reference.Holders, records)
+			row.MinCopyCount, row.CountedVersion, row.HasFewHolders = copies.MinCopyCount, copies.CountedVersion, copies.HasFewHolders
 			bounds := m.directory.GetPlacementBounds()
 			for _, record := range records {
 				if record.Value != nil {

@@ -188,6 +188,17 @@ func (s *HolderSet) DependsOnLeavingNodes(holders wire.Holders) bool {
 	return s.withAbsent.countOutsideZone(nodes, 0) < GetMajority(min(len(nodes), s.withAbsent.TargetCount))
 }
 
+// HasFewHolders reports that an object has no majority of MaxCopyCount copies, even with those on absent nodes. That is so
+// for all objects of a small cluster, and remains so after its growth until their repair.
+func (s *HolderSet) HasFewHolders(holders wire.Holders) bool {
+	return s.withAbsent.countOutsideZone(holders.GetNodes(), 0) < GetMajority(MaxCopyCount)
+}
+
+// HasValueWithFewHolders is HasFewHolders for the values of records.
+func (s *HolderSet) HasValueWithFewHolders(records []wire.Record) bool {
+	return slices.ContainsFunc(records, func(record wire.Record) bool { return record.Value != nil && s.HasFewHolders(record.Value.Holders) })
+}
+
 // GetMinCopyCount returns the least GetReportedCopyCount of the values of records, or TargetCount if none has a reference.
 func (s *HolderSet) GetMinCopyCount(records []wire.Record) int {
 	count := s.TargetCount

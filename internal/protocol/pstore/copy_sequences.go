@@ -25,7 +25,7 @@ const (
 //
 // A holder numbers the copies that it syncs for a shard, and stores the number in the same write. The command
 // that proposes the reference commits that copy sequence in the shard. A disk holds a prefix of its writes, so it
-// has every listed copy if its number is not below the committed one. A process syncs no copy before it has
+// has every listed copy if it has issued the committed number. A process syncs no copy before it has
 // compared the two, because new copy sequences would hide the difference. A copy sequence of the previous process may still
 // commit after that, so each number has the tag of its process, and the shard raises its own far ahead if two conflict.
 type shardState struct {
@@ -36,6 +36,8 @@ type shardState struct {
 	hasRefillEnded bool
 	// firstSequence is wire.CopySequence.FirstSequence, or zero if the next copy sequence is the first.
 	firstSequence uint64
+	// loadedSequence is the Sequence that this process found on the disk.
+	loadedSequence uint64
 	// pendingGap is added once, to the next copy sequence.
 	pendingGap  uint64
 	waitingPuts []func()
@@ -56,14 +58,27 @@ func (s *Store) LoadHolderStates() error {
 		if !s.directory.HasShard(stored.Shard) {
 			return fmt.Errorf("holder record %q names shard %d, which the cluster does not have", key, stored.Shard)
 		}
-		s.shards[stored.Shard].HolderState = stored
+		s.shards[stored.Shard].HolderState, s.shards[stored.Shard].loadedSequence = stored, stored.Sequence
 		return nil
 	})
 }
 
-func (state *shardState) getMutation() env.Mutation {
+// coversSequence reports whether the disk has every copy up to committed. A greater number on the disk proves that only
+// for the process that issued it: another image of the disk may have committed fewer copies than this one took in vain.
+func (state *shardState) coversSequence(committed uint64) bool {
+	isIssuedBefore := func(sequence uint64) bool {
+		return committed <= sequence && committed%wire.CopySequenceStep == sequence%wire.CopySequenceStep
+	}
+	return committed <= cmp.Or(state.CoveredSequence, state.Sequence) || isIssuedBefore(state.Sequence) || isIssuedBefore(state.loadedSequence)
+}
+
+func (s *Store) getStateMutation(shard wire.ShardID) env.Mutation {
+	state := s.shards[shard].HolderState
+	if s.endpoint.GetActiveFormat() < wire.SafetyFormat {
+		state.CoveredSequence = 0
+	}
 	key := binary.BigEndian.AppendUint16([]byte(holderStateDiskPrefix), uint16(state.Shard))
-	return env.Mutation{Key: key, Value: wire.EncodeDiskRecord(&state.HolderState)}
+	return env.Mutation{Key: key, Value: wire.EncodeDiskRecord(&state)}
 }
 
 // IsVerified reports whether this process has called VerifySequence for shard.
@@ -77,7 +92,7 @@ func (s *Store) NeedsRefill(shard wire.ShardID) bool {
 // SetNeedsRefill stores the result of NeedsRefill.
 func (s *Store) SetNeedsRefill(shard wire.ShardID, needsRefill bool) {
 	s.shards[shard].NeedsRefill, s.shards[shard].hasRefillEnded = needsRefill, false
-	s.endpoint.Disk.Write([]env.Mutation{s.shards[shard].getMutation()}, nil)
+	s.endpoint.Disk.Write([]env.Mutation{s.getStateMutation(shard)}, nil)
 }
 
 // EndRefill clears NeedsRefill only for this process. A restart before ConfirmRefill repeats the refill.
@@ -93,8 +108,9 @@ func (s *Store) ConfirmRefill(shard wire.ShardID) {
 // VerifySequence compares the disk with the sequence of this node's newest committed copy sequence in shard.
 func (s *Store) VerifySequence(shard wire.ShardID, committed uint64) (isBehind bool) {
 	state := &s.shards[shard]
-	if isBehind = committed > state.Sequence; isBehind {
-		state.Sequence, state.firstSequence = committed, 0
+	isBehind = !state.coversSequence(committed)
+	if state.CoveredSequence = max(state.CoveredSequence, committed, 1); isBehind {
+		state.Sequence, state.firstSequence = max(state.Sequence, committed), 0
 		s.SetNeedsRefill(shard, true)
 	}
 	if !state.isVerified {
@@ -148,7 +164,7 @@ func (s *Store) syncCopy(caller rpc.Caller, request *wire.PutRequest) {
 		state.Sequence, state.pendingGap = (state.Sequence/wire.CopySequenceStep+1)*wire.CopySequenceStep+state.pendingGap+processTag, 0
 		state.firstSequence = cmp.Or(state.firstSequence, state.Sequence)
 		reply := &wire.PutReply{Sequence: state.Sequence, FirstSequence: state.firstSequence}
-		mutations := []env.Mutation{{Key: getDiskKey(request.Object), Value: request.Data}, state.getMutation()}
+		mutations := []env.Mutation{{Key: getDiskKey(request.Object), Value: request.Data}, s.getStateMutation(state.Shard)}
 		if delay := getSyncDelay(request); delay > 0 {
 			s.endpoint.WriteWithDeferredSync(mutations, delay, func() { caller.ReplyBundled(reply) })
 		} else {

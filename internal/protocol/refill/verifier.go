@@ -55,12 +55,13 @@ func (v *Verifier) StartVerification() {
 }
 
 // RefreshVerification repeats the comparison in each shard that is between its first and its second one, because a
-// copy sequence of the previous process may have committed since. A shard that does not answer within refreshTimeout keeps
-// its last result, as do all shards within rpc.Endpoint.GetSpreadInterval of the last call.
+// copy sequence of the previous process may have committed since. In a small cluster, where each copy matters, it does so in every shard.
+// A shard that does not answer within refreshTimeout keeps its last result, as do all shards within rpc.Endpoint.GetSpreadInterval of the last call.
 func (v *Verifier) RefreshVerification(done func()) {
 	var shards []wire.ShardID
+	isClusterSmall := len(v.directory.Catalog.Roster.Order) <= maxScrubbedCopyCount
 	for offset := range v.directory.GetShardCount() {
-		if shard := wire.ShardID(offset + 1); v.objects.IsVerified(shard) && !v.objects.IsVerificationFinished(shard) {
+		if shard := wire.ShardID(offset + 1); v.objects.IsVerified(shard) && (isClusterSmall || !v.objects.IsVerificationFinished(shard)) {
 			shards = append(shards, shard)
 		}
 	}

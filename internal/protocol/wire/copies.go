@@ -31,6 +31,8 @@ type HolderState struct {
 	NeedsRefill bool
 	// AddedEpoch is at least the epoch of each object in an AddCopyRequest.
 	AddedEpoch Epoch
+	// CoveredSequence, unless zero, is a committed sequence up to which the disk has every listed copy, or NeedsRefill.
+	CoveredSequence uint64 `format:"8"`
 }
 
 // PageCopies updates the row of the page table that has Start, Seed and Revision. Page describes the counts.
@@ -41,6 +43,7 @@ type PageCopies struct {
 	MinCopyCount   uint8
 	CountedVersion Version
 	Repair         *PageRepair
+	HasFewHolders  bool `format:"8"`
 }
 
 // PageRepair lists new copies of the objects of a page's key range, without a rewrite of the page.
@@ -131,6 +134,7 @@ type InspectPageReply struct {
 	MinCopyCount   uint8
 	CountedVersion Version
 	Held           []Record
+	HasFewHolders  bool `format:"8"`
 }
 
 // CopySummary describes the copies of a shard's objects, without those on absent, draining and removed nodes.
@@ -144,6 +148,8 @@ type CopySummary struct {
 	// UncountedPageCount counts the pages that were not counted since a node last left or returned. During a removal, it
 	// also counts such segments of the change feed.
 	UncountedPageCount int
+	// HasFewHolders reports an object with at most half of its copies, even if those on absent nodes count.
+	HasFewHolders bool `format:"8"`
 }
 
 // RepairRequest asks a node to add the copies that the objects of View lack, and to commit their references.

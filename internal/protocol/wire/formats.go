@@ -20,6 +20,7 @@ const (
 	//   - A repeated write that stores a small value inline rejects the earlier swaps of its page, also if recent lacked its key.
 	//   - A survivor reports the records of its undecided writes.
 	//   - A successor records whether its predecessor may still answer.
+	//   - A holder stores the committed copy sequence that its disk covers, and a row marks objects with few holders.
 	SafetyFormat = 8
 
 	// ReleaseFormat is the newest format of a build without the tag nextformat. That tag adds one, in nextformat.go.

@@ -76,6 +76,8 @@ type Page struct {
 	Substitutes    Substitutes
 	// Revision counts the PageRepairs of this row, and the values in its range that got new copies at the same version.
 	Revision uint32
+	// HasFewHolders is placement.HolderSet.HasFewHolders of any of those objects, at the last count. No absence outdates it.
+	HasFewHolders bool `format:"8"`
 }
 
 // WriteRecord is the recorded result of a write ID.

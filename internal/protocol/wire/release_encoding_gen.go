@@ -10,6 +10,224 @@ func isZero[Field comparable](field Field) bool { return field == *new(Field) }
 
 func setZero[Field any](field *Field) { *field = *new(Field) }
 
+// marshal5Fields omits any later fields
+func (z *CopySummary) marshal5Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, uint64(z.HolderVersion))
+	o = msgp.AppendInt(o, z.MinCopyCount)
+	o = msgp.AppendInt(o, z.UnderReplicatedPageCount)
+	o = msgp.AppendInt(o, z.UncountedPageCount)
+	o = msgp.AppendBool(o, z.HasFewHolders)
+	return
+}
+
+// marshal4Fields omits any later fields
+func (z *CopySummary) marshal4Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, uint64(z.HolderVersion))
+	o = msgp.AppendInt(o, z.MinCopyCount)
+	o = msgp.AppendInt(o, z.UnderReplicatedPageCount)
+	o = msgp.AppendInt(o, z.UncountedPageCount)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CopySummary) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.HasFewHolders):
+		return z.marshal5Fields(b)
+	default:
+		return z.marshal4Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopySummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.HasFewHolders)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HolderVersion")
+				return
+			}
+			z.HolderVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MinCopyCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinCopyCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnderReplicatedPageCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnderReplicatedPageCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UncountedPageCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UncountedPageCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasFewHolders, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFewHolders")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CopySummary) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize
+	return
+}
+
+// marshal5Fields omits any later fields
+func (z *HolderState) marshal5Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint16(o, uint16(z.Shard))
+	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendBool(o, z.NeedsRefill)
+	o = msgp.AppendUint64(o, uint64(z.AddedEpoch))
+	o = msgp.AppendUint64(o, z.CoveredSequence)
+	return
+}
+
+// marshal4Fields omits any later fields
+func (z *HolderState) marshal4Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint16(o, uint16(z.Shard))
+	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendBool(o, z.NeedsRefill)
+	o = msgp.AppendUint64(o, uint64(z.AddedEpoch))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *HolderState) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.CoveredSequence):
+		return z.marshal5Fields(b)
+	default:
+		return z.marshal4Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HolderState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.CoveredSequence)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NeedsRefill, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsRefill")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AddedEpoch")
+				return
+			}
+			z.AddedEpoch = Epoch(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CoveredSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CoveredSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HolderState) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
 // marshal8Fields omits any later fields
 func (z *ImportCommand) marshal8Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
@@ -522,6 +740,471 @@ func (z *ImportView) Msgsize() (s int) {
 	s = 1 + z.Run.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.DeletedKeys {
 		s += msgp.StringPrefixSize + len(z.DeletedKeys[za0001])
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// marshal4Fields omits any later fields
+func (z *InspectPageReply) marshal4Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint8(o, z.MinCopyCount)
+	o = msgp.AppendUint64(o, uint64(z.CountedVersion))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
+	for za0001 := range z.Held {
+		o, err = z.Held[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Held", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.HasFewHolders)
+	return
+}
+
+// marshal3Fields omits any later fields
+func (z *InspectPageReply) marshal3Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, z.MinCopyCount)
+	o = msgp.AppendUint64(o, uint64(z.CountedVersion))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
+	for za0001 := range z.Held {
+		o, err = z.Held[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Held", za0001)
+			return
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *InspectPageReply) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.HasFewHolders):
+		return z.marshal4Fields(b)
+	default:
+		return z.marshal3Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *InspectPageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.HasFewHolders)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.MinCopyCount, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinCopyCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CountedVersion")
+				return
+			}
+			z.CountedVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held")
+			return
+		}
+		if cap(z.Held) >= int(zb0003) {
+			z.Held = (z.Held)[:zb0003]
+		} else {
+			z.Held = make([]Record, zb0003)
+		}
+		for za0001 := range z.Held {
+			bts, err = z.Held[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Held", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasFewHolders, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFewHolders")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *InspectPageReply) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Held {
+		s += z.Held[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// marshal10Fields omits any later fields
+func (z *Page) marshal10Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 10
+	o = append(o, 0x9a)
+	o = msgp.AppendString(o, z.Start)
+	o, err = z.Object.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Object")
+		return
+	}
+	o = msgp.AppendInt(o, z.RecordCount)
+	o = msgp.AppendUint64(o, uint64(z.OldestEpoch))
+	o = msgp.AppendInt64(o, int64(z.OldestPlacedAt))
+	o = msgp.AppendUint8(o, z.MinCopyCount)
+	o = msgp.AppendUint64(o, uint64(z.CountedVersion))
+	o = msgp.AppendString(o, string(z.Substitutes))
+	o = msgp.AppendUint32(o, z.Revision)
+	o = msgp.AppendBool(o, z.HasFewHolders)
+	return
+}
+
+// marshal9Fields omits any later fields
+func (z *Page) marshal9Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 9
+	o = append(o, 0x99)
+	o = msgp.AppendString(o, z.Start)
+	o, err = z.Object.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Object")
+		return
+	}
+	o = msgp.AppendInt(o, z.RecordCount)
+	o = msgp.AppendUint64(o, uint64(z.OldestEpoch))
+	o = msgp.AppendInt64(o, int64(z.OldestPlacedAt))
+	o = msgp.AppendUint8(o, z.MinCopyCount)
+	o = msgp.AppendUint64(o, uint64(z.CountedVersion))
+	o = msgp.AppendString(o, string(z.Substitutes))
+	o = msgp.AppendUint32(o, z.Revision)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Page) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.HasFewHolders):
+		return z.marshal10Fields(b)
+	default:
+		return z.marshal9Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.HasFewHolders)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Start, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Object.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Object")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RecordCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldestEpoch")
+				return
+			}
+			z.OldestEpoch = Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldestPlacedAt")
+				return
+			}
+			z.OldestPlacedAt = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MinCopyCount, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinCopyCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CountedVersion")
+				return
+			}
+			z.CountedVersion = Version(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Substitutes")
+				return
+			}
+			z.Substitutes = Substitutes(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasFewHolders, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFewHolders")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Page) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Start) + z.Object.Msgsize() + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Substitutes)) + msgp.Uint32Size + msgp.BoolSize
+	return
+}
+
+// marshal7Fields omits any later fields
+func (z *PageCopies) marshal7Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendString(o, z.Start)
+	o = msgp.AppendBytes(o, (z.Seed)[:])
+	o = msgp.AppendUint32(o, z.Revision)
+	o = msgp.AppendUint8(o, z.MinCopyCount)
+	o = msgp.AppendUint64(o, uint64(z.CountedVersion))
+	if z.Repair == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Repair.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Repair")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.HasFewHolders)
+	return
+}
+
+// marshal6Fields omits any later fields
+func (z *PageCopies) marshal6Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendString(o, z.Start)
+	o = msgp.AppendBytes(o, (z.Seed)[:])
+	o = msgp.AppendUint32(o, z.Revision)
+	o = msgp.AppendUint8(o, z.MinCopyCount)
+	o = msgp.AppendUint64(o, uint64(z.CountedVersion))
+	if z.Repair == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Repair.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Repair")
+			return
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PageCopies) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.HasFewHolders):
+		return z.marshal7Fields(b)
+	default:
+		return z.marshal6Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PageCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.HasFewHolders)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Start, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Seed)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Seed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MinCopyCount, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinCopyCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CountedVersion")
+				return
+			}
+			z.CountedVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Repair = nil
+		} else {
+			if z.Repair == nil {
+				z.Repair = new(PageRepair)
+			}
+			bts, err = z.Repair.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repair")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasFewHolders, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFewHolders")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PageCopies) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Start) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size
+	if z.Repair == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Repair.Msgsize()
 	}
 	s += msgp.BoolSize
 	return

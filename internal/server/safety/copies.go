@@ -63,7 +63,9 @@ func omitCopyCountsDuringAbsences(status adminapi.ClusterStatus) adminapi.Cluste
 	hasLostDrainingNode := slices.ContainsFunc(status.NodeHealth, func(node adminapi.NodeHealth) bool { return node.IsDraining && !node.IsReachable })
 	exceedsDownShare := hasLostDrainingNode && downCount >= getDownLimit(status.GetActiveNodeCount())
 	// An absence removes at most one copy from a count, so a greater shortfall has another cause, such as recent joins.
-	lacksOtherCopies := status.SummarizeCopies().MinCopyCount+len(status.AbsentNodes) < placement.GetMajority(status.GetCopyCount())
+	// HasFewHolders is exact, but only the rows that were counted from wire.SafetyFormat on have it.
+	copies := status.SummarizeCopies()
+	lacksOtherCopies := copies.HasFewHolders || copies.MinCopyCount+len(status.AbsentNodes) < placement.GetMajority(status.GetCopyCount())
 	if len(status.AbsentNodes) == 0 || status.GetActiveNodeCount()*placement.CrashedPercent < 100 || exceedsDownShare || lacksOtherCopies {
 		return status
 	}
