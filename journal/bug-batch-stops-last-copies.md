@@ -11,7 +11,7 @@
 An absence removes at most one copy from a count. If the least count plus the absent nodes is below 9, an object lacks half of its copies for another reason, and both commands use the counts again.
 An attack cannot cause that for an object with 9 or more copies, so it still delays no restart.
 
-## What remains
+## What that left open
 
 | Case | Why |
 |---|---|
@@ -22,7 +22,9 @@ An attack cannot cause that for an object with 9 or more copies, so it still del
 |---|---|
 | Wait for every object that is counted below half | Rejected: an insider who blocks one value's holders would prevent every restart, as would chance among millions of values. |
 | Use the holders of the page, which the leader knows without a count | Rejected: a flush gives a page 16 copies while its values keep 3. |
-| A second count in each row, which includes the absent nodes and which no absence outdates | Not built. It is exact, but changes the stored state and its digest, and the rows of earlier formats lack it. |
+| A flag in each row for an object with under 9 holders, absent ones included (chosen) | It is exact, and no absence outdates it. It needs format 8. |
+
+Both commands use the counts while any shard reports the flag. It takes one bit of a row. A row gets it at its next count, which follows each join, so only the rule above covers a growth from before the finalization.
 
 **Tests.** `TestBatchKeepsTheLastCopiesWhileOneNodeIsAbsent` in `internal/sim`, and `TestBatchAndFinalizationWaitForAShortfallThatAbsencesCannotExplain` in `internal/server/safety`.
-The expected failures are `TestBatchKeepsTheLastCopiesWhileManyNodesAreAbsent` and `TestBatchKeepsTheLastCopiesBeforeAnAbsenceIsCounted`.
+`TestBatchKeepsTheLastCopiesWhileManyNodesAreAbsent` and `TestBatchKeepsTheLastCopiesBeforeAnAbsenceIsCounted` cover the flag.

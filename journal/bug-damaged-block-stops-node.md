@@ -25,6 +25,8 @@ New tables end where the copies start and end, so that no copy shares a block wi
 occupied every reader (`check-core-damaged-large-value-blocks-reads`).
 
 A damaged index block, or a damaged block that may hold other records, still gives exit code 78. Such a disk may have lost a vote or a log entry.
+For the index of a table of copies that is not so, and `TestDamagedIndexOfATableOfCopiesLosesOnlyCopies` is an expected failure. A placeholder for the whole table was not built:
+it would destroy the intact blocks, which may be the last copies, and Pebble keeps the old index in memory.
 
 **Cost.** The repair depends on Pebble's block format. The tests fail if an upgrade changes it. Each flush writes up to two more tables.
 

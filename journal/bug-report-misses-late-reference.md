@@ -24,6 +24,7 @@ Fixed. **Found by** simulator seed 3000000000058, at 0941ead and 354a9cb.
 **Cost.** For about 30 s after a start, a report takes one request to each shard, and up to 250 ms longer.
 
 **Limits.** The report uses the last result if the shard does not answer in 250 ms, or if another report compared less than 5 ms times the node count before.
-A reference that commits after the second comparison is still found only by the periodic one.
+A reference that commits after the second comparison is found by each health check in a cluster of up to 7 nodes, at one request for each node and shard (`TestReportOfASmallClusterCoversAReferenceOfAnyDelay`).
+In a larger one, where a write has at least 5 copies, only the periodic comparison finds it.
 
 **Tests.** `TestReportCoversAReferenceThatCommitsAfterTheHoldersRollback` and `TestReportUsesTheLastComparisonIfAShardDoesNotAnswer` in `internal/sim`.

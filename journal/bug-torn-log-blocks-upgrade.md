@@ -16,7 +16,7 @@
 **Cost.** In these formats, damage to several bits in the last three commits of a crashed node can equal a torn write, and then gives an [old disk](bug-old-disks-beyond-k.md).
 
 **Open.** Three rare tears are still refused, because damage is their likelier cause: one while the log is closed, one in the chunk that crosses a reused file's old end,
-and one before three intact chunks of a database's first log. The previous release opens those, as the error says.
+and one before three intact chunks of a database's first log. The previous release opens those, as the error says, with its warning that the directory then counts as an old disk.
 No scan can fix that. These formats record no synced position outside the log, so each tear has the same bytes as a synced log with a zeroed sector or a truncation.
 To accept it would [open a log that has lost acknowledged writes](bug-damaged-log-opens-silently.md).
 

@@ -31,7 +31,8 @@ const (
 )
 
 var errInvalidNewestLog = fmt.Errorf("its newest log is missing or has an invalid record, so %w. "+
-	"If the node has crashed or lost power, and its disk is intact, start and stop the previous release once instead", errLostData)
+	"If the node has crashed or lost power, and its disk is intact, start and stop the previous release once instead. "+
+	"That may drop acknowledged writes, so the directory then counts as an old disk: see Bounds in docs/guarantees.md", errLostData)
 
 // checkNewestLog replaces checkSyncedPosition in a directory from before firstPositionFormat. It accepts a log that
 // a kill or a power loss can have left, and so also any damage with the same result.
