@@ -13,6 +13,9 @@
 A later pass repeats only the ranges of changes with an object that was unreachable, until that is restored, lost on every holder, or expired.
 A node is not ready while any shard has that flag, unless the rest has been unreachable for three rounds. `ok-to-stop` waits in that case too.
 
+A first version read one segment at a time, and read the whole feed twice if the node found its copy sequence behind during the first pass. An operator seed then missed its deadline for a join.
+A pass now loads 8 segments at a time, and leaves the feed to the next one if that must start anew.
+
 **Cost.** A node with an old disk is ready at least 5 s later. A running node that finds damaged copies fails `/readyz` until it has refilled them, and still answers the requests that reach it.
 While an object of the feed has only holders that are down, `ok-to-stop` and `node remove` wait for them, or for the end of the retention.
 

@@ -74,7 +74,7 @@ func (f *fixture) waitForMessage(description string, active *rule) message {
 // deliver passes messages to their receivers, regardless of rules and partitions.
 func (f *fixture) deliver(messages ...message) {
 	for _, delivered := range messages {
-		delivered.Format = max(delivered.Format, sim.PreviousFormat)
+		delivered.Format = max(delivered.Format, sim.PreviousFormat, wire.GetRequiredFormat(delivered.Body))
 		f.deliverPayload(delivered.from, delivered.to, wire.EncodeMessage(delivered.Envelope))
 	}
 }

@@ -15,6 +15,7 @@ const (
 	// segment for that, and in a larger one all holders of an object do not lose their disks within the retention.
 	maxRefilledNodeCount = 128
 	restoreParallelism   = 64
+	segmentParallelism   = 8
 )
 
 // Refiller restores this node's copies of segments, and of the values that they refer to. It runs one pass at a time.
@@ -110,25 +111,25 @@ func (p *refillPass) handleReply(reply *wire.ChangesReply) {
 
 // restoreReply restores the segments and values of reply. A lost object does not make it incomplete.
 func (p *refillPass) restoreReply(reply *wire.ChangesReply, done func(isComplete bool)) {
-	isComplete := true
-	recordFailure := func() { isComplete = false }
-	rpc.RunParallel(len(reply.Segments), 1, func(index int, done func(error)) {
+	objects, hasAllSegments := listValues(reply.Changes), true
+	rpc.RunParallel(len(reply.Segments), segmentParallelism, func(index int, done func(error)) {
 		segment := &reply.Segments[index]
 		p.loadSegment(p.newOperation(p.shard), segment, func(changes []wire.Change, err error) {
 			if err == nil {
-				p.restoreCopies(append(listValues(changes), &segment.Object), recordFailure, done)
-				return
+				objects = append(append(objects, &segment.Object), listValues(changes)...)
+			} else if !errors.Is(err, api.ErrChangeLost) {
+				hasAllSegments = false
 			}
-			isComplete = isComplete && errors.Is(err, api.ErrChangeLost)
 			done(nil)
 		})
 	}, func(error) {
-		p.restoreCopies(listValues(reply.Changes), recordFailure, func(error) { done(isComplete) })
+		p.restoreCopies(objects, func(isComplete bool) { done(isComplete && hasAllSegments) })
 	})
 }
 
-// restoreCopies calls onFailure for each of objects that lists this node, and is neither restored nor lost.
-func (p *refillPass) restoreCopies(objects []*wire.Reference, onFailure func(), done func(error)) {
+// restoreCopies is complete if each of objects that lists this node is restored or lost.
+func (p *refillPass) restoreCopies(objects []*wire.Reference, done func(isComplete bool)) {
+	isComplete := true
 	objects = slices.DeleteFunc(objects, func(object *wire.Reference) bool { return !slices.Contains(object.Holders.GetNodes(), p.endpoint.Self) })
 	// Large values must not multiply the bytes in transit.
 	parallelism := restoreParallelism
@@ -142,11 +143,9 @@ func (p *refillPass) restoreCopies(objects []*wire.Reference, onFailure func(), 
 				return
 			}
 			p.objects.CheckLoss(p.shard, objects[index], func(isLost bool, _ error) {
-				if !isLost {
-					onFailure()
-				}
+				isComplete = isComplete && isLost
 				done(nil)
 			})
 		})
-	}, done)
+	}, func(error) { done(isComplete) })
 }

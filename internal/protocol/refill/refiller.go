@@ -112,7 +112,8 @@ func (r *Refiller) addRefill(shard wire.ShardID, cause string, ranges ...wire.Ke
 		r.endpoint.Logger.Warn("the node checks its copies, and refills the missing ones from its peers", "cause", cause, "first_shard", shard)
 	}
 	r.addRanges(shard, purposeRefill, ranges...)
-	r.scans[shard].needsFeedRefill = true
+	s := r.scans[shard]
+	s.needsFeedRefill, s.isFeedPassDue = true, false
 }
 
 // LacksReachableCopies reports that a shard needs a refill, unless all that remains has been unreachable for several passes.
