@@ -39,11 +39,12 @@ A complete job cannot tell a retry from a rollback or a nightly reset, for which
 
 ## Cost
 
-An import lists the runs, and commits three commands in each shard, where it committed two with a checkpoint. A failed import stays open for 72 hours, and counts against its token's 256. Programs that apply one input twice need `--job`.
+An import lists the runs, and commits three commands in each shard, where it committed two with a checkpoint. An import of 10 keys into 5 nodes took 57, 64 and 65 ms, against 49, 52 and 54 ms before (medians of 21, not alternating, at a load average of about 25).
+A failed import stays open for 72 hours, and counts against its token's 256. Programs that apply one input twice need `--job`.
 
 ## What remains
 
 - The cluster forgets a job after 72 hours, or after 128 later ones of its token. A repetition with another token is a new job.
 - A plain `POST /v1/import` that is delayed starts on arrival, like any write with an unknown outcome. Its sender can cancel it, or pass `max_version`.
-- An export that another program or `>>` has written can be cut at the end of a line by a power loss. Only an end marker would show that, which other readers of JSON Lines would not expect.
+- An export that another program has written can be cut at the end of a line by a power loss. Only an end marker would show that, which other readers of JSON Lines would not expect.
 - `import finish` cannot know of a second file for the same shards.

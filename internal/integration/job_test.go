@@ -119,6 +119,23 @@ func TestRestoreThatMayRevertALaterImportIsNoRepetition(t *testing.T) {
 	cluster.requireRun(1, "a later import of this token", "backup", "restore", path, "--overwrite")
 }
 
+func TestRepeatedRestoreReadsAGrowingArchiveAtItsFirstPoint(t *testing.T) {
+	t.Parallel()
+	source, values, _ := startBackedUpCluster(t)
+	target, directory := startBulkCluster(t, 1), source.getPath("archive")
+	source.startCommand("backup", "follow", directory)
+	waitForWrites := func() {
+		source.waitForArchive()
+		waitUntil(t, "the follower has checked the write IDs", func() bool { return !strings.Contains(source.readFile("archive/archive.json"), "unchecked_since") })
+	}
+	waitForWrites()
+	target.interruptCommand("backup", "restore", directory, "--overwrite")
+	source.applyWrites(source.client, "k0", "k199=damaged")
+	waitForWrites()
+	target.startCommand("backup", "restore", directory, "--overwrite").requireExit(t, 0, "Continuing the job")
+	target.requireContent(values)
+}
+
 // The limit on the size of a file has the effect of a full --temp-dir.
 func TestImportKeepsItsStartIfItCannotSortItsInput(t *testing.T) {
 	t.Parallel()

@@ -3,6 +3,7 @@ package jsonlines
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -46,7 +47,8 @@ func (stream *Stream) WriteLines(lines []byte) error {
 	return stream.writeChunks(data)
 }
 
-// findRewritableFile returns nil unless output is a regular file without O_APPEND, which WriteAt refuses.
+// findRewritableFile returns a file in which WriteAt changes the next byte of output, at offset. It returns nil unless
+// output is a regular file. WriteAt refuses O_APPEND, so such a file is opened again, which only Linux can do.
 func findRewritableFile(output io.Writer) (file *os.File, offset int64) {
 	file, isFile := output.(*os.File)
 	if !isFile {
@@ -54,10 +56,14 @@ func findRewritableFile(output io.Writer) (file *os.File, offset int64) {
 	}
 	info, statError := file.Stat()
 	offset, seekError := file.Seek(0, io.SeekCurrent)
-	if _, err := file.WriteAt(nil, offset); errors.Join(statError, seekError, err) != nil || !info.Mode().IsRegular() {
+	if errors.Join(statError, seekError) != nil || !info.Mode().IsRegular() {
 		return nil, 0
 	}
-	return file, offset
+	if _, err := file.WriteAt(nil, offset); err == nil {
+		return file, offset
+	}
+	file, _ = os.OpenFile(fmt.Sprint("/proc/self/fd/", file.Fd()), os.O_RDWR, 0) // The result is nil after an error.
+	return file, info.Size()
 }
 
 // writeChunks ends no write of data, except the last, at the end of a line.
@@ -99,6 +105,13 @@ func (stream *Stream) removeLastBytes(count int) {
 func (stream *Stream) Finish() error {
 	if _, err := stream.Output.Write(stream.withheld); err != nil || stream.markedFile == nil {
 		return err
+	}
+	if stream.markedFile != stream.Output {
+		defer func() { _ = stream.markedFile.Close() }() // It has been synced, or there is an error.
+		head := make([]byte, len(unfinishedPrefix))
+		if _, err := stream.markedFile.ReadAt(head, stream.markedOffset); err != nil || !IsUnfinishedFile(head) {
+			return errors.Join(errors.New("another process has changed the output file during the export"), err)
+		}
 	}
 	if err := stream.markedFile.Sync(); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -118,7 +119,7 @@ func TestUnfinishedFileIsRefusedAfterACutAtTheEndOfALine(t *testing.T) {
 				t.Fatal(err)
 			}
 			cut := output[2*index*len(line):][:len(line)]
-			if err := NewReader(bytes.NewReader(cut)).Advance(); flag == 0 && !errors.Is(err, ErrIncomplete) {
+			if err := NewReader(bytes.NewReader(cut)).Advance(); (flag == 0 || runtime.GOOS == "linux") && !errors.Is(err, ErrIncomplete) {
 				t.Errorf("reading %q gave error %v, expected ErrIncomplete", cut, err)
 			}
 		}
