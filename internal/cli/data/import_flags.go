@@ -84,13 +84,14 @@ func (flags *importFlags) runWithCheckpoint(
 		return err
 	}
 	fmt.Fprint(command.ErrOrStderr(), describeImportTotals(totals))
+	isRestoreOfShards := command.Name() == "restore" && !command.Flags().Changed("prefix")
 	switch {
 	case errors.Is(err, client.ErrWriteCancelled):
 		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored.")
-	case flags.checkpointPath == "" && openID != "":
+	case flags.checkpointPath == "" && (openID != "" || isRestoreOfShards):
 		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored. The same command continues, and keeps later writes.")
 	case flags.checkpointPath == "":
-		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored. The same command starts again; with --checkpoint it can resume.")
+		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored. The same command starts again, and overwrites the writes since then.")
 	default:
 		fmt.Fprintf(command.ErrOrStderr(), "Some keys may have been stored. The same command resumes from %q.\n", flags.checkpointPath)
 	}
