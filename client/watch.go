@@ -243,8 +243,9 @@ func (watch *Watch) applyChange(key *watchedKey, change *Change) (isAccepted boo
 	case !change.IsAbsent && change.Version <= key.version:
 		return false
 	}
-	if len(watch.pending) == 0 {
-		watch.returnedUntil, _ = watch.findOldestProof()
+	// An earlier proof may be from before key was added, and a later one includes change.
+	if until, _ := watch.findOldestProof(); len(watch.pending) == 0 || until < watch.returnedUntil {
+		watch.returnedUntil = until
 	}
 	if key.pending == nil {
 		watch.pending = append(watch.pending, key)

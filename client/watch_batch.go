@@ -24,11 +24,15 @@ const (
 	clockDriftDivisor = 10_000
 	// A stream that is still current after stableStreamAge resets the backoff.
 	stableStreamAge = 5 * time.Second
+	// A stream is replaced once maxLapseCount of its proofs have expired before the next arrived, because the delay of its
+	// request shortens all of them. That takes over stableStreamAge.
+	maxLapseCount = 4
 )
 
 var (
 	errStreamEnded   = errors.New("the node has ended the stream")
 	errStreamExpired = errors.New("the stream has reached its maximum age")
+	errStreamLapses  = errors.New("the stream's proofs keep expiring before the next arrives")
 )
 
 // watchBatch follows the keys that fit into one request. It reads one stream at a time, and opens the next only after
@@ -130,7 +134,7 @@ func (batch *watchBatch) readStream(stream *watchStream) (provenAge time.Duratio
 			current := publicapi.WatchCurrent{AsOfMillis: math.MinInt32}
 			if err = json.Unmarshal([]byte(event.Data), &current); err == nil {
 				provenAge, batch.resume = time.Duration(current.AsOfMillis)*time.Millisecond, current.Resume
-				stream.extendDeadline(batch.applyProof(stream.sentAt + provenAge - provenAge/clockDriftDivisor))
+				err = batch.applyProof(stream, provenAge-provenAge/clockDriftDivisor)
 			}
 		case event.Type == publicapi.WatchEventEnd:
 			err = decodeEnd([]byte(event.Data))
@@ -177,19 +181,27 @@ func (batch *watchBatch) applyChange(data []byte, unconfirmed map[*watchedKey]bo
 	return nil
 }
 
-// applyProof takes a time of watch.clock before which every acknowledged change has been delivered. It returns the
-// time that remains until that proof expires.
-func (batch *watchBatch) applyProof(provenAt time.Duration) (remaining time.Duration) {
+// applyProof takes the age of stream before which every acknowledged change has been delivered.
+func (batch *watchBatch) applyProof(stream *watchStream, provenAge time.Duration) error {
 	watch := batch.watch
 	watch.mutex.Lock()
 	defer watch.mutex.Unlock()
 	now := watch.clock.getTime()
-	remaining = min(provenAt-now, 0) + maxProofAge
-	batch.currentUntil, batch.lastFailure = max(batch.currentUntil, now+remaining), errNoProof
+	if stream.hasProof && now >= batch.currentUntil {
+		stream.lapseCount++
+	}
+	// A proof from the future shows that the node's clock has gained on this one, which affects every later proof too.
+	stream.sentAt, stream.hasProof = min(stream.sentAt, now-provenAge), true
+	expiresAt := stream.sentAt + provenAge + maxProofAge
+	batch.currentUntil, batch.lastFailure = max(batch.currentUntil, expiresAt), errNoProof
+	stream.extendDeadline(expiresAt - now)
 	if watch.returnedStatus != StatusCurrent {
 		watch.sendWakeup()
 	}
-	return remaining
+	if stream.lapseCount >= maxLapseCount {
+		return errStreamLapses
+	}
+	return nil
 }
 
 func (batch *watchBatch) recordFailure(err error) {

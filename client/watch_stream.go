@@ -37,6 +37,9 @@ type watchStream struct {
 	body           *bufio.Reader
 	// sentAt is not later than the arrival of the request at the node.
 	sentAt time.Duration
+	// lapseCount counts the proofs that had expired when the next arrived.
+	lapseCount int
+	hasProof   bool
 	// deadline, without jitter, is zero until the first event begins.
 	deadline time.Time
 	jitter   time.Duration

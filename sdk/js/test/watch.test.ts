@@ -1,4 +1,6 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { MAX_VALUE_SIZE, type ClientConfig, type Watch } from "@jorvik-press/shiftkv";
 import {
@@ -8,6 +10,7 @@ import {
   sleepFor,
   type SentRequest,
 } from "./support/fake-network.js";
+import { packageDirectory } from "./support/programs.js";
 
 const HEARTBEAT_INTERVAL_MS = 1500;
 const HOUR_MS = 3_600_000;
@@ -334,3 +337,55 @@ test("a watch divides its keys among nodes, and replaces only the streams whose 
   controller.abort();
   assert.deepEqual([await collectEvents(10), listOpenKeys(), watch.status], ["closed", [], "disconnected"]);
 });
+
+/** The file describes the steps. */
+async function runWatchTrace(t: TestContext, steps: string[]): Promise<void> {
+  const { client, streams, advanceTime } = startStreams(t, [remainSilent]);
+  const watch = client.watch([] as string[]);
+  const updates = watch[Symbol.asyncIterator]();
+  let streamIndex = -1;
+  const getStream = () => streams[streamIndex]!;
+  const runners: Record<string, (argument: string) => Promise<string | void>> = {
+    async keys(argument) {
+      const entries = argument.split(" ").map((text) => text.split("="));
+      const knownVersions = entries.map(([, version]) => (version ? BigInt(version) : undefined));
+      watch.setKeys(
+        entries.map(([key]) => key!),
+        { knownVersions },
+      );
+    },
+    async accept() {
+      streamIndex++;
+      for (let elapsed = 0; elapsed <= 1010 && !getStream(); elapsed += 10) {
+        await advanceTime(10);
+      }
+      return getStream()?.url.search.replace(/^\?request_id=[^&]*&/, "") ?? "no stream";
+    },
+    async change(argument) {
+      const [key, version] = argument.split("=");
+      void (version === "0" ? getStream().sendAbsence(key!) : getStream().sendValue(key!, Number(version)));
+    },
+    proof: async (argument) => void getStream().sendCurrent(Number(argument)),
+    async sleep(argument) {
+      getStream().sendText(`:${" ".repeat(24 << 10)}\n\n`);
+      await new Promise(setImmediate);
+      await advanceTime(Number(argument));
+    },
+    async update() {
+      const update = (await updates.next()).value!;
+      return [...update.changes.map(({ key, item }) => `${key}=${item?.version ?? 0}`), update.status].join(" ");
+    },
+    status: async () => watch.status,
+  };
+  for (const step of steps) {
+    const [, verb, argument] = /^(\S+) (.*)$/.exec(step)!;
+    assert.equal((await runners[verb!]!(argument!)) ?? argument, argument, step);
+    await new Promise(setImmediate);
+  }
+}
+
+const traces = readFileSync(join(packageDirectory, "../../client/testdata/watch_traces.txt"), "utf8");
+for (const trace of traces.trim().split("\n\n").slice(1)) {
+  const [name, ...steps] = trace.split("\n");
+  test(`trace: ${name}`, (t) => runWatchTrace(t, steps));
+}

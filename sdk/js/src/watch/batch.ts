@@ -9,6 +9,7 @@ import { createNoProofError, decodeEnd, MAX_PROOF_AGE_MS, MAX_RECONNECTION_JITTE
 
 const MAX_CLOCK_DRIFT = 1e-4;
 const STABLE_STREAM_AGE_MS = 5000;
+const MAX_LAPSE_COUNT = 4;
 const MAX_RESUME_SIZE = 640;
 const MAX_VERSION = 2n ** 64n - 1n;
 
@@ -118,13 +119,23 @@ export class Batch {
       const { as_of_ms: age, resume } = JSON.parse(data);
       this.provenAge = typeof age === "number" ? age : -Infinity;
       this.resume = typeof resume === "string" && resume.length <= MAX_RESUME_SIZE ? encodeURIComponent(resume) : "";
-      const provenAt = Math.min(stream.sentAt + this.provenAge * (1 - MAX_CLOCK_DRIFT), this.owner.clock.getTime());
-      this.currentUntil = Math.max(this.currentUntil, provenAt + MAX_PROOF_AGE_MS);
-      this.lastFailure = createNoProofError();
-      stream.extendDeadline(this.currentUntil);
-      this.owner.onProof();
+      this.applyProof(stream, this.provenAge * (1 - MAX_CLOCK_DRIFT));
     } else if (name === "end") {
       throw decodeEnd(data);
+    }
+  }
+
+  private applyProof(stream: Stream, provenAge: number): void {
+    const now = this.owner.clock.getTime();
+    stream.lapseCount += Number(stream.hasProof && now >= this.currentUntil);
+    // A proof from the future shows that the node's clock has gained on this one, which affects every later proof too.
+    [stream.sentAt, stream.hasProof] = [Math.min(stream.sentAt, now - provenAge), true];
+    this.currentUntil = Math.max(this.currentUntil, stream.sentAt + provenAge + MAX_PROOF_AGE_MS);
+    this.lastFailure = createNoProofError();
+    stream.extendDeadline(this.currentUntil);
+    this.owner.onProof();
+    if (stream.lapseCount >= MAX_LAPSE_COUNT) {
+      throw new ShiftKVError("stream-delayed", "the stream's proofs keep expiring before the next arrives");
     }
   }
 

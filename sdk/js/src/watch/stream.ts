@@ -23,6 +23,9 @@ export function decodeEnd(data: string): ShiftKVError {
 export class Stream {
   /** Not later than the arrival of the request at the node. */
   sentAt = 0;
+  /** Counts the proofs that had expired when the next arrived. */
+  lapseCount = 0;
+  hasProof = false;
   clusterId: string | undefined;
   hasTimedOut = false;
   private deadline: number;

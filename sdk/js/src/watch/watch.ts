@@ -46,8 +46,7 @@ export class Watch<KeyType extends Key = Key> implements AsyncIterable<Update<Ke
 
   /** The status, at this instant, of the changes that have been yielded. A slow consumer becomes `disconnected`. */
   get status(): WatchStatus {
-    const until = Math.min(this.getCurrentUntil(), this.pending.size > 0 ? this.yieldedUntil : Infinity);
-    if (this.clock.getTime() < until && !this.isClosed) {
+    if (this.clock.getTime() < this.getYieldedUntil() && !this.isClosed) {
       return "current";
     }
     this.isUpdateDue = this.yieldedStatus === "current";
@@ -125,11 +124,15 @@ export class Watch<KeyType extends Key = Key> implements AsyncIterable<Update<Ke
   }
 
   private addChange(key: WatchedKey, item: Item | undefined): void {
-    if (this.pending.size === 0) {
-      this.yieldedUntil = this.getCurrentUntil();
-    }
+    // An earlier proof may be from before `key` was added, and a later one includes `item`.
+    this.yieldedUntil = this.getYieldedUntil();
     this.pending.set(key, item);
     this.wakeConsumer();
+  }
+
+  /** Returns the time until which the changes that have been yielded are current. */
+  private getYieldedUntil(): number {
+    return Math.min(this.getCurrentUntil(), this.pending.size > 0 ? this.yieldedUntil : Infinity);
   }
 
   private getCurrentUntil(): number {

@@ -92,8 +92,7 @@ class Watch(Generic[KeyType]):
     def get_status(self) -> Status:
         """Return the status, at this instant, of the changes that have been returned."""
         with self._condition:
-            until = min(self._get_current_until(), self._returned_until if self._pending else math.inf)
-            if self._clock.get_time() < until and not self._is_closed:
+            if self._clock.get_time() < self._get_returned_until() and not self._is_closed:
                 return "current"
             self._is_update_due = self._returned_status == "current"
             return "disconnected"
@@ -133,10 +132,14 @@ class Watch(Generic[KeyType]):
         raise StopIteration
 
     def _add_change(self, key: bytes, item: Item | None) -> None:
-        if not self._pending:
-            self._returned_until = self._get_current_until()
+        # An earlier proof may be from before `key` was added, and a later one includes `item`.
+        self._returned_until = self._get_returned_until()
         self._pending[key] = item
         self._condition.notify_all()
+
+    def _get_returned_until(self) -> float:
+        """Return the time until which the changes that have been returned are current."""
+        return min(self._get_current_until(), self._returned_until if self._pending else math.inf)
 
     def _get_current_until(self) -> float:
         return min((batch.current_until for batch in self._batches), default=math.inf)

@@ -31,6 +31,7 @@ MAX_ATTEMPT_INTERVAL_SECONDS = 5.0
 ATTEMPT_INTERVAL_FACTOR = 1.2
 ACCEPTED_ATTEMPT_DELAY_SECONDS = 1.0
 STABLE_STREAM_AGE_SECONDS = 5.0
+MAX_LAPSE_COUNT = 4
 MAX_CLOCK_DRIFT = 1e-4
 MAX_RESUME_SIZE = 640
 
@@ -181,16 +182,24 @@ class Batch:
         if name == "change":
             self._apply_change(fields)
         elif name == "current" and not self._unconfirmed:
-            proven_age, now = fields.get("as_of_ms", -math.inf) / 1000, self._owner.clock.get_time()
-            proven_at = min(stream.sent_at + proven_age * (1 - MAX_CLOCK_DRIFT), now)
-            self.current_until = max(self.current_until, proven_at + MAX_PROOF_AGE_SECONDS)
-            stream.extend_deadline(self.current_until - now)
-            self._resume, self._last_failure = str(fields.get("resume", ""))[:MAX_RESUME_SIZE], create_no_proof_error()
-            if proven_age >= STABLE_STREAM_AGE_SECONDS:
-                self._interval, self._retry_times = MIN_ATTEMPT_INTERVAL_SECONDS, {}
-            self._owner.condition.notify_all()
+            self._resume = str(fields.get("resume", ""))[:MAX_RESUME_SIZE]
+            self._apply_proof(stream, fields.get("as_of_ms", -math.inf) / 1000 * (1 - MAX_CLOCK_DRIFT))
         elif name == "end":
             raise decode_end(fields)
+
+    def _apply_proof(self, stream: Stream, proven_age: float) -> None:
+        now = self._owner.clock.get_time()
+        stream.lapse_count += stream.has_proof and now >= self.current_until
+        # A proof from the future shows that the node's clock has gained on this one, which affects later proofs too.
+        stream.sent_at, stream.has_proof = min(stream.sent_at, now - proven_age), True
+        self.current_until = max(self.current_until, stream.sent_at + proven_age + MAX_PROOF_AGE_SECONDS)
+        stream.extend_deadline(self.current_until - now)
+        self._last_failure = create_no_proof_error()
+        if proven_age >= STABLE_STREAM_AGE_SECONDS:
+            self._interval, self._retry_times = MIN_ATTEMPT_INTERVAL_SECONDS, {}
+        self._owner.condition.notify_all()
+        if stream.lapse_count >= MAX_LAPSE_COUNT:
+            raise ShiftKVError("stream-delayed", "the stream's proofs keep expiring before the next arrives")
 
     def _apply_change(self, fields: dict[str, Any]) -> None:
         key, value = decode_bytes(fields, "key"), decode_bytes(fields, "value")

@@ -62,6 +62,9 @@ class Stream(Attempt):
 
     # Not later than the arrival of the request at the node, on the clock that `read_events` gets.
     sent_at = 0.0
+    # Counts the proofs that had expired when the next arrived.
+    lapse_count = 0
+    has_proof = False
     # A time of `time.monotonic`, once the headers of a stream have arrived.
     accepted_at = -math.inf
     # The response, if it is not a stream.

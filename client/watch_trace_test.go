@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestWatchTraces(t *testing.T) {
+	content, err := os.ReadFile("testdata/watch_traces.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, trace := range strings.Split(strings.TrimSpace(string(content)), "\n\n")[1:] {
+		lines := strings.Split(trace, "\n")
+		t.Run(lines[0], func(t *testing.T) { synctest.Test(t, func(t *testing.T) { runWatchTrace(t, lines[1:]) }) })
+	}
+}
+
+func parseTraceKey(text string) (key string, version int) {
+	key, digits, _ := strings.Cut(text, "=")
+	version, _ = strconv.Atoi(digits)
+	return key, version
+}
+
+func runWatchTrace(t *testing.T, steps []string) {
+	streams := make(chan scriptedStream, len(steps))
+	watch := startStreams(t, 2, func(stream scriptedStream) {
+		streams <- stream
+		stream.sleep(time.Hour)
+	}).startWatch(t)
+	var stream scriptedStream
+	for _, step := range steps {
+		verb, argument, _ := strings.Cut(step, " ")
+		milliseconds, _ := strconv.Atoi(argument)
+		actual := argument
+		switch verb {
+		case "keys":
+			keys, versions := strings.Fields(argument), map[string]uint64{}
+			for index, text := range keys {
+				key, version := parseTraceKey(text)
+				keys[index], versions[key] = key, uint64(version)
+			}
+			if err := watch.SetKeys(keys, versions); err != nil {
+				t.Fatal(err)
+			}
+		case "accept":
+			select {
+			case stream = <-streams:
+				actual = stream.request.URL.RawQuery
+			case <-time.After(maxReconnectionJitter + millisecond):
+				actual = "no stream"
+			}
+		case "change":
+			if key, version := parseTraceKey(argument); version == 0 {
+				stream.sendAbsence(key)
+			} else {
+				stream.sendValue(key, version)
+			}
+		case "proof":
+			stream.sendCurrent(time.Duration(milliseconds) * millisecond)
+		case "sleep":
+			stream.sendText(":" + strings.Repeat(" ", 3*minStreamRate) + "\n\n")
+			time.Sleep(time.Duration(milliseconds) * millisecond)
+		case "update":
+			ctx, cancel := context.WithTimeout(t.Context(), millisecond)
+			update, _ := watch.Next(ctx)
+			cancel()
+			actual = ""
+			for _, change := range update.Changes {
+				actual += fmt.Sprintf("%s=%d ", change.Key, change.Version)
+			}
+			actual += string(update.Status)
+		case "status":
+			actual = string(watch.GetStatus())
+		default:
+			actual = "an unknown step"
+		}
+		if actual != argument {
+			t.Fatalf("step %q has the result %q", step, actual)
+		}
+		synctest.Wait()
+	}
+}
