@@ -39,6 +39,8 @@ type Update struct {
 	Status WatchStatus
 	// Cause explains StatusDisconnected.
 	Cause error
+	// GracePeriod is how much longer a copy without Changes is current, for a caller that may block while it applies them.
+	GracePeriod time.Duration
 }
 
 // Watch follows a set of keys. A key's versions never decrease, and may be skipped: a slow caller gets only the newest
@@ -183,11 +185,7 @@ func (watch *Watch) Next(ctx context.Context) (Update, error) {
 func (watch *Watch) GetStatus() WatchStatus {
 	watch.mutex.Lock()
 	defer watch.mutex.Unlock()
-	until, _ := watch.findOldestProof()
-	if len(watch.pending) > 0 {
-		until = min(until, watch.returnedUntil)
-	}
-	if watch.clock.getTime() < until && watch.ctx.Err() == nil {
+	if watch.clock.getTime() < watch.getReturnedUntil() && watch.ctx.Err() == nil {
 		return StatusCurrent
 	}
 	watch.isUpdateDue = watch.returnedStatus == StatusCurrent
@@ -217,11 +215,21 @@ func (watch *Watch) takeUpdate() (update Update, delay time.Duration) {
 	if update.Status == watch.returnedStatus && len(watch.pending) == 0 && !watch.isUpdateDue {
 		return Update{}, min(delay, statusCheckInterval)
 	}
+	update.GracePeriod = max(watch.getReturnedUntil()-now, 0)
 	for _, key := range watch.pending {
 		update.Changes, key.pending = append(update.Changes, *key.pending), nil
 	}
 	watch.pending, watch.returnedStatus, watch.isUpdateDue = nil, update.Status, false
 	return update, 0
+}
+
+// getReturnedUntil returns the time until which the changes that Next has returned are current. It needs the mutex.
+func (watch *Watch) getReturnedUntil() time.Duration {
+	until, _ := watch.findOldestProof()
+	if len(watch.pending) > 0 {
+		return min(until, watch.returnedUntil)
+	}
+	return until
 }
 
 // findOldestProof returns the time until which every batch is current, and why it may not be afterwards. It needs the mutex.
@@ -244,9 +252,7 @@ func (watch *Watch) applyChange(key *watchedKey, change *Change) (isAccepted boo
 		return false
 	}
 	// An earlier proof may be from before key was added, and a later one includes change.
-	if until, _ := watch.findOldestProof(); len(watch.pending) == 0 || until < watch.returnedUntil {
-		watch.returnedUntil = until
-	}
+	watch.returnedUntil = watch.getReturnedUntil()
 	if key.pending == nil {
 		watch.pending = append(watch.pending, key)
 	}

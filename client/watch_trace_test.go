@@ -87,3 +87,20 @@ func runWatchTrace(t *testing.T, steps []string) {
 		synctest.Wait()
 	}
 }
+
+func TestGracePeriodEndsWithTheProofBeforeTheChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		watch := startStreams(t, 1, func(stream scriptedStream) {
+			stream.sendValue("a", 1)
+			stream.sendCurrent(0)
+			stream.sleep(time.Second)
+			stream.sendValue("a", 2)
+			stream.sendHeartbeats(time.Hour)
+		}).startWatch(t, "a")
+		expectEvents(t, watch, millisecond, "a=1 current")
+		time.Sleep(2*time.Second - millisecond)
+		if update, _ := watch.Next(t.Context()); update.GracePeriod != maxProofAge-2*time.Second {
+			t.Errorf("the update is %+v, expected a grace period of 900ms", update)
+		}
+	})
+}

@@ -724,7 +724,7 @@ components:
     ClusterID: {schema: {$ref: "#/components/schemas/ClusterID"}, description: Absent only if the node refused the request unread.}
     RequestID: {schema: {type: string}, description: That of the request.}
     Size: {schema: {type: integer}, description: The length of the decoded body. A streamed batch has none.}
-    CacheControl: {required: true, schema: {type: string, enum: ["private, no-cache"]}}
+    CacheControl: {required: true, schema: {type: string, enum: ["private, no-store"]}}
     ETag: {required: true, schema: {type: string, pattern: '^"[0-9]+"$'}, description: The version in double quotes.}
     ListETag: {schema: {type: string, pattern: '^W/"[0-9]+"$'}, description: The digest of the endpoint list.}
     Problem: {required: true, schema: {$ref: "#/components/schemas/ProblemType"}}

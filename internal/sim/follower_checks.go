@@ -32,7 +32,9 @@ type timelineWrite struct {
 
 // followedKey is what one follower has of a key.
 type followedKey struct {
-	timeline *keyTimeline
+	// lastStream has sent the last change.
+	lastStream *followerStream
+	timeline   *keyTimeline
 	// maxVersion outlasts a deletion. valueID is that of version in the history.
 	version, maxVersion wire.Version
 	valueID             history.ValueID
@@ -59,7 +61,9 @@ func (s *FollowerSet) recordSavedWrite(operation *history.Operation) {
 // checkChange checks W1 for a state that must have been current at some time from notBefore on.
 func (f *Follower) checkChange(key *followedKey, state *api.KeyState, notBefore time.Duration) {
 	c := f.set.cluster
-	if state.Key != key.timeline.name || key.hasVersion && state.Version == key.version || state.Version != 0 && state.Version <= key.maxVersion {
+	// Only a stream's first change of a key may repeat an absence.
+	isRepeated := key.hasVersion && state.Version == key.version && (key.version != 0 || key.lastStream == f.stream)
+	if key.lastStream = f.stream; state.Key != key.timeline.name || isRepeated || state.Version != 0 && state.Version <= key.maxVersion {
 		c.Fail(fmt.Errorf("W1: a follower of %s at version %d, and earlier %d, got version %d of %s", key.timeline.name, key.version, key.maxVersion, state.Version, state.Key))
 	}
 	// A write whose acknowledgement came after its delivery has no delay.

@@ -1,7 +1,9 @@
 package data
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -12,6 +14,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/signals"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
+
+var errOutputLags = errors.New("standard output has not yet accepted a change")
 
 func newWatchCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -86,10 +90,8 @@ func (printer *watchPrinter) printUpdates(ctx context.Context, watch *client.Wat
 		if update.Status == client.StatusCurrent {
 			timer.Stop()
 		}
-		for _, change := range update.Changes {
-			if err := printer.printChange(change); err != nil {
-				return err
-			}
+		if err := printer.printChanges(update); err != nil {
+			return err
 		}
 		// Printing blocks while the reader of the output is slow, so update.Status may be outdated.
 		if watch.GetStatus() == client.StatusDisconnected {
@@ -99,6 +101,28 @@ func (printer *watchPrinter) printUpdates(ctx context.Context, watch *client.Wat
 			return err
 		}
 	}
+}
+
+// printChanges reports client.StatusDisconnected once the output has blocked for update.GracePeriod. A status in JSON
+// could not overtake the changes.
+func (printer *watchPrinter) printChanges(update client.Update) (err error) {
+	if printer.status == client.StatusCurrent && !printer.isJSON && len(update.Changes) > 0 {
+		statusErrors := make(chan error, 1)
+		timer := time.AfterFunc(update.GracePeriod, func() {
+			statusErrors <- printer.printStatus(client.Update{Status: client.StatusDisconnected, Cause: cmp.Or(update.Cause, errOutputLags)})
+		})
+		defer func() {
+			if !timer.Stop() {
+				err = errors.Join(err, <-statusErrors)
+			}
+		}()
+	}
+	for _, change := range update.Changes {
+		if err := printer.printChange(change); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (printer *watchPrinter) printChange(change client.Change) (err error) {

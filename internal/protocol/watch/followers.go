@@ -44,7 +44,7 @@ type subscription struct {
 	// index is the position in key.subscriptions.
 	index   int
 	keyHash wire.KeyHash
-	// version is what the follower has, if hasVersion is set. With hasResumed, it was current when the subscription started.
+	// version is what the follower has, if hasVersion is set. With hasResumed, a claim or a read has shown it to be current.
 	version                wire.Version
 	hasVersion, hasResumed bool
 }
@@ -115,8 +115,10 @@ func (t *followerTable) prepareSubscriptions(added *follower, request api.WatchR
 		hash, key := wire.HashKey(watched.Key), t.keys.byName[watched.Key]
 		needsRead := key == nil || key.state == nil && key.isClean()
 		isUnchanged := t.resume.takeClaim(&claims, t.keys.findShard(watched.Key), hash, watched.KnownVersion)
+		// An absence is sent even if it is known. A client that repeats its first request, such as a browser's EventSource,
+		// may have received a value since, and only version 0 can recur.
 		subscriptions[index] = subscription{
-			follower: added, keyHash: hash, version: watched.KnownVersion, hasVersion: watched.HasKnownVersion,
+			follower: added, keyHash: hash, version: watched.KnownVersion, hasVersion: watched.HasKnownVersion && watched.KnownVersion != 0,
 			hasResumed: needsRead && isUnchanged && watched.HasKnownVersion,
 		}
 		if needsRead && !subscriptions[index].hasResumed {
@@ -166,7 +168,7 @@ func (t *followerTable) publishState(key *followedKey) {
 	t.limitMemory()
 	now := t.endpoint.Clock.Now()
 	for _, subscribed := range key.subscriptions {
-		if f := subscribed.follower; !f.hasProof || subscribed.version != key.state.Version {
+		if f := subscribed.follower; !f.hasProof || key.state != nil && subscribed.version != key.state.Version {
 			t.refreshFollower(f, now, !f.hasProof || now-f.provenAt >= minProofInterval)
 		}
 	}

@@ -90,8 +90,9 @@ func (r *keyReader) enqueueKey(key *followedKey, charged *client) {
 	r.getQueue(key.need).addKey(key, charged)
 }
 
-// readKey passes done the key's own state if its version is still current, a new one, or nil after a failure.
-func (r *keyReader) readKey(key *followedKey, need readNeed, done func(*api.KeyState)) {
+// readKey passes done the key's own state if that is still current, or a new one. The state remains nil if the value
+// would need a fetch, and every follower has it.
+func (r *keyReader) readKey(key *followedKey, need readNeed, done func(state *api.KeyState, hasSucceeded bool)) {
 	r.status.Reads++
 	r.lookupCount++
 	operation := pstore.Operation{Shard: key.shard.id, Class: wire.ClassRead, Deadline: r.endpoint.Clock.Now() + api.ReadTimeout}
@@ -102,11 +103,13 @@ func (r *keyReader) readKey(key *followedKey, need readNeed, done func(*api.KeyS
 	handleReply := func(reply *wire.ReadReply) {
 		switch r.lookupCount--; {
 		case reply == nil || key.index < 0:
-			done(nil)
+			done(nil, false)
 		case known != nil && reply.Version == known.Version:
-			done(known)
+			done(known, true)
 		case reply.Reference == nil:
-			done(&api.KeyState{Key: key.name, Version: reply.Version, Value: reply.Value})
+			done(&api.KeyState{Key: key.name, Version: reply.Version, Value: reply.Value}, true)
+		case known == nil && key.confirmVersion(reply.Version):
+			done(nil, true)
 		default:
 			r.getQueue(need).chargeReads(key.selectClient(need), int(reply.Reference.Size)/bytesPerRead)
 			r.fetchValue(operation, key, reply, done)
@@ -120,19 +123,19 @@ func (r *keyReader) readKey(key *followedKey, need readNeed, done func(*api.KeyS
 	}
 }
 
-func (r *keyReader) fetchValue(operation pstore.Operation, key *followedKey, reply *wire.ReadReply, done func(*api.KeyState)) {
+func (r *keyReader) fetchValue(operation pstore.Operation, key *followedKey, reply *wire.ReadReply, done func(*api.KeyState, bool)) {
 	size := int(reply.Reference.Size)
 	r.waitingFetches = append(r.waitingFetches, func() {
 		if key.index < 0 || r.endpoint.Clock.Now() >= operation.Deadline {
-			done(nil)
+			done(nil, false)
 			return
 		}
 		r.fetchBytes += size
 		r.objects.Get(operation, reply.Reference, func(value []byte, err error) {
 			if r.fetchBytes -= size; err != nil {
-				done(nil)
+				done(nil, false)
 			} else {
-				done(&api.KeyState{Key: key.name, Version: reply.Version, Value: value})
+				done(&api.KeyState{Key: key.name, Version: reply.Version, Value: value}, true)
 			}
 			r.startFetches()
 		})

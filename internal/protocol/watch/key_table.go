@@ -29,7 +29,7 @@ type followedKey struct {
 	index         int
 	addedAt       time.Duration
 	subscriptions []*subscription
-	// state is nil before the first read, which does not happen while every follower has resumed.
+	// state is nil before the first read, and while every follower has resumed.
 	state *api.KeyState
 	// ownProof counts while the key is not clean.
 	ownProof  proof
@@ -58,6 +58,17 @@ func (k *followedKey) getProof() proof {
 		return k.shard.proof
 	}
 	return k.ownProof
+}
+
+// confirmVersion reports whether every follower has version. They then count as resumed.
+func (k *followedKey) confirmVersion(version wire.Version) bool {
+	if slices.ContainsFunc(k.subscriptions, func(other *subscription) bool { return !other.hasVersion || other.version != version }) {
+		return false
+	}
+	for _, subscribed := range k.subscriptions {
+		subscribed.hasResumed = true
+	}
+	return true
 }
 
 // selectClient returns the follower's client that has the least backlog, so that no flood delays a key that it shares.
@@ -252,10 +263,10 @@ func (t *keyTable) enqueueKey(key *followedKey) { t.reader.enqueueKey(key, key.s
 func (t *keyTable) startRead(key *followedKey) {
 	need, started := key.need, proof{at: t.clock.Now(), position: key.shard.proof.position}
 	key.need, key.isBusy = needsNoRead, true
-	t.reader.readKey(key, need, func(state *api.KeyState) {
+	t.reader.readKey(key, need, func(state *api.KeyState, hasSucceeded bool) {
 		switch {
 		case key.index < 0:
-		case state == nil:
+		case !hasSucceeded:
 			key.need = max(key.need, need)
 			t.clock.RunAfter(rereadDelay, func() { t.finishRead(key) })
 		default:

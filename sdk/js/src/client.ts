@@ -1,6 +1,6 @@
 import { readKeys } from "./batch.js";
 import { Call } from "./call.js";
-import { encodeKey, formatKeyTarget, formatVersion, prependParameter } from "./encoding.js";
+import { encodeKey, formatKeyTarget, formatVersion } from "./encoding.js";
 import { awaitRead } from "./read.js";
 import { Refresher } from "./refresh.js";
 import type { Reply } from "./reply.js";
@@ -75,10 +75,9 @@ export class Client {
     knownVersion: bigint,
     options: CallOptions = {},
   ): Promise<Item | "not-modified" | undefined> {
-    const target = prependParameter(formatKeyTarget(encodeKey(key)), `known_version=${formatVersion(knownVersion)}`);
-    return awaitRead(this.startRead("GET", target, options), (reply) =>
-      reply.status === 304 && reply.version === BigInt(knownVersion) ? ("not-modified" as const) : decodeItem(reply),
-    );
+    // If-None-Match would cost a CORS preflight, and Varnish refuses a 304 for a request without that header.
+    const knownVersions = [BigInt(formatVersion(knownVersion))];
+    return (await readKeys(this.transport, [key], { ...options, knownVersions }))[0];
   }
 
   /** Like `get`, but does not transfer the value. */

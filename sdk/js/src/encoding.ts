@@ -65,9 +65,9 @@ export function formatVersion(version: bigint): string {
   return String(version);
 }
 
-/** Returns the version in an entity tag. A proxy that compresses a response makes its tag weak. */
+/** Returns the version in an entity tag. A proxy that compresses a response makes its tag weak, or appends the coding. */
 export function parseETag(tag: string | null): bigint | undefined {
-  return parseVersion(tag?.match(/^(?:W\/)?"(.*)"$/)?.[1]);
+  return parseVersion(tag?.match(/^(?:W\/)?"(\d*)(?:-[a-z]+)?"$/)?.[1]);
 }
 
 /** Versions have 64 bits, so a `number` would round them. */

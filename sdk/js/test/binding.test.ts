@@ -63,6 +63,8 @@ test("a truncated value is no answer, and a weak entity tag is one", async (t) =
   await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 200 })), { code: "timeout" });
   headers = { ETag: 'W/"8"' };
   assert.equal((await runUntilSettled(client.get("key")))?.version, 8n);
+  headers = { ETag: '"9-gzip"' };
+  assert.equal((await runUntilSettled(client.get("key")))?.version, 9n);
 });
 
 test("a version that was rounded to a number is refused", async (t) => {

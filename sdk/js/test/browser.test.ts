@@ -54,13 +54,20 @@ function defineBrowserTests(browserName: BrowserName): void {
       const headers = {
         "Access-Control-Allow-Origin": "*",
         "Access-Control-Expose-Headers": "*",
-        "Shiftkv-Size": 1,
         "Shiftkv-Cluster-Id": "0".repeat(32),
         "Shiftkv-Request-Id": new URL(request.url!, "http://node.test").searchParams.get("request_id") ?? "",
       };
+      const body = request.url!.startsWith("/v1/batch")
+        ? '{"results":[{"key":"key","status":304,"version":"9"}]}'
+        : "v";
       response
-        .writeHead(200, { ...headers, "Cache-Control": "max-age=3600", ETag: `"${methods.push(request.method)}"` })
-        .end("v");
+        .writeHead(200, {
+          ...headers,
+          "Shiftkv-Size": body.length,
+          "Cache-Control": "max-age=3600",
+          ETag: `"${methods.push(request.method)}"`,
+        })
+        .end(body);
     });
     t.after(node.stop);
     const isNewer = await page.evaluate(async (url) => {

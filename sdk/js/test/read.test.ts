@@ -279,3 +279,12 @@ test("an unanswered read through one URL makes at least 12 attempts within 2 s",
   await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 2000 })), { code: "timeout" });
   assert.ok(requests.length >= 12, `${requests.length} attempts`);
 });
+
+test("getIfChanged needs no 304, which a proxy may refuse for a request without If-None-Match", async (t) => {
+  const { client, runUntilSettled } = createFakeNetwork(t, ({ url }) =>
+    url.searchParams.get("if_none_match") === "7"
+      ? Response.json({ results: [{ key: "key", status: 304, version: "7" }] })
+      : new Response("proxy", { status: 503 }),
+  );
+  assert.equal(await runUntilSettled(client.getIfChanged("key", 7n)), "not-modified");
+});

@@ -61,6 +61,6 @@ func (r Response) ExpectProblem(problem *publicapi.Problem, outcome api.Outcome)
 	if r.Problem.Type != problem.Type || r.Problem.Outcome != string(outcome) || lacksWriteID {
 		r.Errorf("expected problem %s with outcome %q, got %.300q", problem.Type, outcome, r.Body)
 	}
-	r.ExpectHeader("Cache-Control", "private, no-cache")
+	r.ExpectHeader("Cache-Control", "private, no-store")
 	return r.ExpectStatus(problem.Status).ExpectHeader("Access-Control-Allow-Origin", "*").ExpectHeader(publicapi.ProblemHeader, problem.Type)
 }

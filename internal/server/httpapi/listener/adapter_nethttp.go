@@ -107,7 +107,7 @@ func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest
 		// The stream has a timeout for each write. An error means that it is closed already.
 		controller := http.NewResponseController(writer)
 		_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
-		serveEventStream(source, connection, streamSender{writer, connection}, httpRequest.Context().Done())
+		serveEventStream(source, connection, eventSender{streamSender{writer, connection}}, httpRequest.Context().Done())
 	}
 }
 
@@ -179,6 +179,21 @@ func (sender streamSender) Write(buffer []byte) (int, error) {
 		return count, err
 	}
 	return count, http.NewResponseController(sender.writer).Flush()
+}
+
+// eventSender gives each write a deadline. Over HTTP/2, that also expires while no write is in progress.
+type eventSender struct{ streamSender }
+
+// Write implements io.Writer.
+func (sender eventSender) Write(buffer []byte) (int, error) {
+	// An error of the controller means that the stream is closed, which the write reports too.
+	controller := http.NewResponseController(sender.writer)
+	_ = controller.SetWriteDeadline(time.Now().Add(transferTimeout))
+	count, err := sender.streamSender.Write(buffer)
+	if err == nil {
+		_ = controller.SetWriteDeadline(time.Time{})
+	}
+	return count, err
 }
 
 // hasInvalidLength does a check that net/http omits for HTTP/2. It takes a malformed Content-Length for zero, uses

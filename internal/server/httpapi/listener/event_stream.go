@@ -15,6 +15,8 @@ const (
 	eventTurnSize = 4 * EventBufferSize
 	// eventEndTimeout is how long a client has to accept the last event, so that it cannot delay a stop.
 	eventEndTimeout = 500 * time.Millisecond
+	// streamResetTimeout is how long an HTTP/2 connection has to accept the reset of a stalled stream.
+	streamResetTimeout = 2 * time.Second
 )
 
 // EventSource supplies the body of a response that lasts for minutes. The listener takes bytes only when the client has
@@ -121,8 +123,12 @@ func serveEventStream(source EventSource, connection *Connection, writer io.Writ
 		}
 	})
 	defer s.closeEventStream()
-	// A deadline would not end an HTTP/2 write whose connection is blocked.
-	timeout := time.AfterFunc(transferTimeout, connection.Interrupt)
+	// The deadline of an HTTP/2 stream resets only that stream, but cannot end a write whose connection is blocked.
+	writeTimeout := transferTimeout
+	if connection.isHTTP2 {
+		writeTimeout += streamResetTimeout
+	}
+	timeout := time.AfterFunc(writeTimeout, connection.Interrupt)
 	defer timeout.Stop()
 	turns := make(chan bool, 1)
 	onTurn := func(isAdmitted bool) { turns <- isAdmitted }
@@ -131,7 +137,7 @@ func serveEventStream(source EventSource, connection *Connection, writer io.Writ
 			timeout.Stop()
 			<-turns
 		}
-		timeout.Reset(transferTimeout)
+		timeout.Reset(writeTimeout)
 		if hasSent, isOpen := s.sendNext(writer); !isOpen {
 			return
 		} else if hasSent {

@@ -107,8 +107,9 @@ func (response *Response) appendFields(encoded []byte) []byte {
 	if hasLength && response.ContentType != "" {
 		encoded = appendSizeField(encoded, publicapi.SizeHeader, cmp.Or(response.DecodedBodySize, response.OmittedBodySize, len(response.Body)))
 	}
+	// With no-cache, a browser would store the response, and reuse it without validation after a history navigation.
 	// A wildcard origin is safe because tokens are never cookies: a browser adds no credential by itself.
-	encoded = append(encoded, "Cache-Control: private, no-cache\r\nX-Content-Type-Options: nosniff\r\n"+
+	encoded = append(encoded, "Cache-Control: private, no-store\r\nX-Content-Type-Options: nosniff\r\n"+
 		"Access-Control-Allow-Origin: *\r\nAccess-Control-Expose-Headers: ETag, Retry-After, *\r\n"...)
 	for _, extra := range response.ExtraHeaders {
 		encoded = appendField(encoded, extra.Name, extra.Value)

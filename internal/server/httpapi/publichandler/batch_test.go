@@ -30,7 +30,7 @@ func TestBatchHasAResultForEachKey(t *testing.T) {
 			}
 		})
 		f.Send("GET", "/v1/batch?key=a%26b+c&if_none_match=9&key=%FF&key=empty&key=empty&if_none_match=3&key=absent&key=down", "").
-			ExpectStatus(200).ExpectHeader("Cache-Control", "private, no-cache").ExpectBody(`{"results":[` +
+			ExpectStatus(200).ExpectHeader("Cache-Control", "private, no-store").ExpectBody(`{"results":[` +
 			`{"key":"a&b c","status":200,"version":"1","value":"<text>\n"},` +
 			`{"key_base64":"/w==","status":200,"version":"2","value_base64":"AA=="},` +
 			`{"key":"empty","status":200,"version":"3","value":""},` +

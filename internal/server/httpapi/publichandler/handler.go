@@ -182,7 +182,7 @@ func newPreflightResponse() listener.Response {
 		{Name: "Access-Control-Allow-Methods", Value: "GET, HEAD, PUT, DELETE, POST"},
 		{Name: "Access-Control-Allow-Headers", Value: "Authorization, Cache-Control, Content-Type, If-Match, If-None-Match, " +
 			publicapi.WriteIDHeader + ", " + publicapi.WriteIDCopyHeader + ", " + publicapi.SizeHeader + ", " + publicapi.RequestIDHeader + ", " + publicapi.ClusterIDHeader + ", " +
-			publicapi.AllowRecreationHeader},
+			publicapi.AllowRecreationHeader + ", " + publicapi.AttemptHeader},
 		{Name: "Access-Control-Max-Age", Value: "86400"},
 	}}
 }

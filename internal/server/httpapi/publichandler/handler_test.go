@@ -23,7 +23,7 @@ func TestPutGetHeadDelete(t *testing.T) {
 		f.Send("HEAD", "/v1/kv/a", "").ExpectStatus(404).ExpectHeader(publicapi.ProblemHeader, publicapi.ErrKeyNotFound.Type)
 		f.Send("PUT", "/v1/kv/a", "<html>", apitest.AdminAuthorization, "Content-Type: multipart/form-data; boundary=x").ExpectStatus(200).ExpectHeader("ETag", `"1"`)
 		f.Send("GET", "/v1/kv/a", "").ExpectStatus(200).ExpectBody("<html>").ExpectHeader("ETag", `"1"`).
-			ExpectHeader("Content-Type", "application/octet-stream").ExpectHeader("Cache-Control", "private, no-cache").ExpectHeader("X-Content-Type-Options", "nosniff")
+			ExpectHeader("Content-Type", "application/octet-stream").ExpectHeader("Cache-Control", "private, no-store").ExpectHeader("X-Content-Type-Options", "nosniff")
 		f.Send("HEAD", "/v1/kv/a", "").ExpectStatus(200).ExpectHeader("Content-Length", "6").ExpectHeader("ETag", `"1"`)
 		f.Send("PUT", "/v1/kv/a", "", apitest.AdminAuthorization).ExpectStatus(200)
 		f.Send("GET", "/v1/kv/a", "").ExpectStatus(200).ExpectBody("")
@@ -201,7 +201,8 @@ func TestOtherRoutes(t *testing.T) {
 		f.Send("GET", "/v1/kvx", "").ExpectProblem(publicapi.ErrUnknownPath, "")
 		f.Send("POST", "/v1/kv/a", "").ExpectProblem(publicapi.ErrMethodNotAllowed, "").ExpectHeader("Allow", "GET, HEAD, PUT, DELETE, OPTIONS")
 		preflight := f.Send("OPTIONS", "/v1/kv/a", "").ExpectStatus(204).ExpectHeader("Access-Control-Allow-Origin", "*")
-		if allowed := preflight.Header.Get("Access-Control-Allow-Headers"); !strings.Contains(allowed, "Authorization") || !strings.Contains(allowed, "Idempotency-Key") {
+		if allowed := preflight.Header.Get("Access-Control-Allow-Headers"); !strings.Contains(allowed, "Authorization") || !strings.Contains(allowed, "Idempotency-Key") ||
+			!strings.Contains(allowed, publicapi.AttemptHeader) {
 			f.Errorf("preflight allows only %q", allowed)
 		}
 		orders := make(map[string]bool)
