@@ -111,7 +111,7 @@ func (binding *clusterBinding) acceptBulkAnswer(id string) error {
 }
 
 // checkResponse refuses the answer of another cluster.
-func (binding *clusterBinding) checkResponse(response *fasthttp.Response) error {
+func (binding *clusterBinding) checkResponse(response *fasthttp.Response, bindFirstCluster func(string) error) error {
 	if isRefusalWithoutAnswer(response) && len(response.Body()) == 0 || response.StatusCode() == fasthttp.StatusMisdirectedRequest {
 		return nil
 	}
@@ -121,7 +121,7 @@ func (binding *clusterBinding) checkResponse(response *fasthttp.Response) error 
 			// Only the probes of discoverClusterID get here.
 			return nil
 		}
-		if err := binding.setID(string(clusterID)); err != nil {
+		if err := bindFirstCluster(string(clusterID)); err != nil {
 			return err
 		}
 	}

@@ -30,11 +30,11 @@ const (
 type Config struct {
 	// EndpointList names the cluster and all of its nodes. The client refreshes it in the background.
 	EndpointList *EndpointList
-	// EndpointCacheFile, unless empty, keeps the refreshed list for the next start.
+	// EndpointCacheFile, unless empty, keeps the refreshed list, and a move to a successor, for the next start.
 	EndpointCacheFile string
 	// DisableEndpointRefresh leaves EndpointList as it is, for nodes that are reached at other URLs than their public ones.
 	DisableEndpointRefresh bool
-	// Endpoints are the URLs of nodes or proxies. Only RefreshEndpoints changes them.
+	// Endpoints are the URLs of nodes or proxies. Only RefreshEndpoints replaces them, and a successor may add its own.
 	Endpoints []string
 	// ClusterID names the only cluster whose answers count, until a node names its successor. The default is the ID in EndpointList, or in Token. With
 	// none, the client first asks up to 9 endpoints, and needs one ID from a majority of them.
@@ -77,6 +77,9 @@ type Client struct {
 	cancel    context.CancelFunc
 	cluster   clusterBinding
 	lookup    successorLookup
+	fixed     fixedURLs
+	// hasCombinedURLs is list.isCombined, without the mutex.
+	hasCombinedURLs atomic.Bool
 	// isLookupClient is set in the client that another uses for a lookup.
 	isLookupClient bool
 	// cacheMutex orders the updates of Config.EndpointCacheFile.
@@ -130,6 +133,9 @@ func New(config Config) (client *Client, err error) {
 	}
 	if list.urlsByZone != nil {
 		client.selector.SetNodes(list.urls, list.urlsByZone)
+	}
+	if config.EndpointList == nil || config.DisableEndpointRefresh {
+		client.fixed.list = list
 	}
 	client.cluster.needsMajority = len(list.urls) > 1
 	if list.Succeeds(strings.ToLower(config.ClusterID)) {

@@ -57,7 +57,7 @@ func (client *Client) discoverClusterID() error {
 				sampleCounts[id]++
 			}
 			if sampleCounts[id] > sampleSize/2 || len(counts) == 1 && counts[id] > sampleSize/2 {
-				return client.cluster.setID(id)
+				return client.bindFirstCluster(id)
 			}
 		}
 	}

@@ -22,6 +22,8 @@ type EndpointList struct {
 	urls []string
 	// urlsByZone partitions urls into such slices. It is nil for a list with one zone.
 	urlsByZone [][]string
+	// isCombined is set if the list has both a client's fixed URLs and others.
+	isCombined bool
 	// plaintextError is not nil if some URL would carry a token over a network in plain text.
 	plaintextError error
 }
@@ -79,6 +81,29 @@ func (list *EndpointList) assignZones(urlsByZone [][]string) error {
 		list.urlsByZone = zones
 	}
 	return nil
+}
+
+// replaceURLs returns a list of the same cluster with the URLs of configured.
+func (list *EndpointList) replaceURLs(configured *EndpointList) *EndpointList {
+	replaced := *configured
+	replaced.clusterID, replaced.predecessors, replaced.version, replaced.digest = list.clusterID, list.predecessors, list.version, 0
+	return &replaced
+}
+
+// addURLs returns the list with the URLs of configured too. They form a zone, so a call soon tries one, however many
+// other URLs are unreachable.
+func (list *EndpointList) addURLs(configured *EndpointList) *EndpointList {
+	combined := list.replaceURLs(configured)
+	if others := slices.DeleteFunc(list.GetURLs(), configured.hasURL); len(others) > 0 {
+		combined.urls, combined.urlsByZone = slices.Sorted(slices.Values(slices.Concat(configured.urls, others))), [][]string{configured.urls, others}
+		combined.isCombined, combined.plaintextError = true, cmp.Or(list.plaintextError, configured.plaintextError)
+	}
+	return combined
+}
+
+func (list *EndpointList) hasURL(url string) bool {
+	_, isListed := slices.BinarySearch(list.urls, url)
+	return isListed
 }
 
 // ParseEndpointList decodes the output of "shiftkv endpoints export", or of MarshalJSON.

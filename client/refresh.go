@@ -37,12 +37,16 @@ func (client *Client) RefreshEndpoints(ctx context.Context) error {
 	if err != nil || list == nil {
 		return err
 	}
-	return client.adoptAndSaveList(list, false)
+	list = client.confirmList(ctx, list)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return client.adoptAndSaveList(list, list)
 }
 
 // fetchList returns nil if the client's list is current.
 func (client *Client) fetchList(ctx context.Context) (list *EndpointList, _ error) {
-	request := &request{method: http.MethodGet, target: publicapi.EndpointsPath + "?" + publicapi.CompactEndpointsQuery, acceptsGzip: true}
+	request := newListRequest()
 	if digest := client.GetEndpointList().digest; digest != 0 {
 		request.ifNoneMatch = publicapi.AppendETag(nil, digest)
 	}
@@ -56,18 +60,13 @@ func (client *Client) fetchList(ctx context.Context) (list *EndpointList, _ erro
 	return list, err
 }
 
-// adoptAndSaveList is adoptList for a list that a node has reported. With keepsURLs, the client takes only its cluster.
-func (client *Client) adoptAndSaveList(list *EndpointList, keepsURLs bool) error {
+// adoptAndSaveList is adoptList for a list that a node has reported. adopted is list with the URLs that the client will use.
+func (client *Client) adoptAndSaveList(list, adopted *EndpointList) error {
 	client.cacheMutex.Lock()
 	defer client.cacheMutex.Unlock()
-	previousID, path := client.cluster.getID(), client.config.EndpointCacheFile
+	previousID := client.cluster.getID()
 	// Another process may have saved a successor's list, which this one must not replace with the predecessor's.
 	client.loadCachedList()
-	adopted := list
-	if keepsURLs {
-		adopted = new(*client.GetEndpointList())
-		adopted.clusterID, adopted.predecessors, adopted.version, adopted.digest = list.clusterID, list.predecessors, 0, 0
-	}
 	isAdopted, err := client.adoptList(adopted)
 	if !isAdopted {
 		list = client.GetEndpointList()
@@ -75,14 +74,22 @@ func (client *Client) adoptAndSaveList(list *EndpointList, keepsURLs bool) error
 	if list.clusterID != "" && list.clusterID != previousID && client.config.OnSuccessor != nil {
 		client.config.OnSuccessor(list)
 	}
-	if !isAdopted || path == "" {
+	if !isAdopted {
 		return err
+	}
+	return client.saveList(adopted)
+}
+
+// saveList needs cacheMutex.
+func (client *Client) saveList(list *EndpointList) error {
+	if client.config.EndpointCacheFile == "" {
+		return nil
 	}
 	content, err := list.MarshalJSON()
 	if err != nil {
 		return err
 	}
-	return maybe.WriteFile(path, content, 0o644)
+	return maybe.WriteFile(client.config.EndpointCacheFile, content, 0o644)
 }
 
 // adoptList keeps the connections of the endpoints that remain.
@@ -101,9 +108,10 @@ func (client *Client) adoptList(list *EndpointList) (isAdopted bool, err error) 
 		return false, nil
 	}
 	client.list = list
+	client.hasCombinedURLs.Store(list.isCombined)
 	client.selector.SetNodes(list.urls, list.urlsByZone)
 	for url, endpoint := range client.endpoints {
-		if _, isListed := slices.BinarySearch(list.urls, url); !isListed {
+		if !list.hasURL(url) {
 			endpoint.pool.close()
 			delete(client.endpoints, url)
 		}
@@ -126,20 +134,54 @@ func (client *Client) checkList(list *EndpointList) error {
 	return nil
 }
 
-// loadCachedList ignores a file that is missing, damaged or an unrelated cluster's. The next refresh replaces it.
-func (client *Client) loadCachedList() {
+// readCachedList returns nil for a file that is missing or damaged. The next refresh replaces it.
+func (client *Client) readCachedList() *EndpointList {
 	if client.config.EndpointCacheFile == "" {
-		return
+		return nil
 	}
 	content, _ := os.ReadFile(client.config.EndpointCacheFile)
-	if list, err := ParseEndpointList(content); err == nil {
-		_, _ = client.adoptList(list)
+	list, _ := ParseEndpointList(content)
+	return list
+}
+
+// loadCachedList ignores the list of an unrelated cluster. One with all of its URLs binds a client that has no cluster ID.
+func (client *Client) loadCachedList() {
+	list := client.readCachedList()
+	if list == nil {
+		return
 	}
+	if client.cluster.getID() == "" && !slices.ContainsFunc(client.GetEndpoints(), func(url string) bool { return !list.hasURL(url) }) {
+		_ = client.cluster.setID(list.clusterID)
+	}
+	_, _ = client.adoptList(client.fixed.selectURLs(list))
+}
+
+// bindFirstCluster takes the cluster that the client's URLs lead to, unless the cache has its successor.
+func (client *Client) bindFirstCluster(clusterID string) error {
+	if client.cluster.getID() != "" {
+		return nil
+	}
+	client.cacheMutex.Lock()
+	defer client.cacheMutex.Unlock()
+	cached := client.readCachedList()
+	if cached != nil && cached.Succeeds(clusterID) {
+		clusterID = cached.clusterID
+	}
+	if err := client.cluster.setID(clusterID); err != nil || client.cluster.getID() == "" {
+		return err
+	}
+	if cached != nil && cached.clusterID == client.cluster.getID() {
+		client.loadCachedList()
+		return nil
+	}
+	// The URLs may lead to another cluster at the next start. A cache file that cannot be written must not fail the call.
+	_ = client.saveList((&EndpointList{clusterID: client.cluster.getID()}).replaceURLs(client.GetEndpointList()))
+	return nil
 }
 
 // scheduleRefresh needs the mutex. Only calls cause a refresh, so an idle client does nothing.
 func (client *Client) scheduleRefresh(now time.Duration) {
-	if now < client.refreshAt || client.config.EndpointList == nil || client.config.DisableEndpointRefresh {
+	if now < client.refreshAt || client.fixed.list != nil {
 		return
 	}
 	client.refreshAt = now + refreshRetryInterval

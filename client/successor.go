@@ -14,11 +14,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-const (
-	successorLookupTimeout = 2 * time.Second
-	// successorLookupInterval follows a lookup that has found no successor.
-	successorLookupInterval = time.Second
-)
+// successorLookupInterval follows a lookup that has found no successor.
+const successorLookupInterval = time.Second
 
 // successorLookup runs one lookup at a time, which alone uses retryAt.
 type successorLookup struct {
@@ -30,8 +27,11 @@ type successorLookup struct {
 // client adopts before its call continues.
 func (endpoint *endpoint) checkCluster(request *fasthttp.Request, response *fasthttp.Response) error {
 	client := endpoint.client
-	err, isMisdirected := client.cluster.checkResponse(response), response.StatusCode() == http.StatusMisdirectedRequest
+	err, isMisdirected := client.cluster.checkResponse(response, client.bindFirstCluster), response.StatusCode() == http.StatusMisdirectedRequest
 	if err == nil && !isMisdirected {
+		if response.StatusCode() < http.StatusBadRequest {
+			client.recordAnswer(endpoint.url, response)
+		}
 		return nil
 	}
 	requestedID := string(request.Header.Peek(publicapi.ClusterIDHeader))
@@ -41,9 +41,9 @@ func (endpoint *endpoint) checkCluster(request *fasthttp.Request, response *fast
 	nodeClusterID, parseErr := publicapi.ParseClusterID(string(response.Header.Peek(publicapi.ClusterIDHeader)))
 	if parseErr == nil && !client.isLookupClient && requestedID == client.cluster.getID() {
 		// The first response binds a client with one URL, also if it is from a retired cluster.
-		_ = client.cluster.setID(nodeClusterID)
+		_ = client.bindFirstCluster(nodeClusterID)
 		_, _, _ = client.lookup.calls.Do("", func() (any, error) {
-			if client.getTime() >= client.lookup.retryAt && !client.lookUpSuccessor(endpoint.url, nodeClusterID) {
+			if client.getTime() >= client.lookup.retryAt && !client.lookUpSuccessor(endpoint.url) {
 				client.lookup.retryAt = client.getTime() + successorLookupInterval
 			}
 			return nil, nil
@@ -52,26 +52,20 @@ func (endpoint *endpoint) checkCluster(request *fasthttp.Request, response *fast
 	return err
 }
 
-// lookUpSuccessor asks the node at url, which belongs to nodeClusterID, for its endpoint list. It reports whether the
-// client has moved to that list's cluster.
-func (client *Client) lookUpSuccessor(url, nodeClusterID string) bool {
-	config, previousID := client.config, client.cluster.getID()
-	lookup, err := New(Config{Endpoints: []string{url}, ClusterID: nodeClusterID, TLSConfig: config.TLSConfig, DialContext: config.DialContext})
-	if err != nil {
-		return false
-	}
-	defer lookup.Close()
-	lookup.isLookupClient, lookup.resolver = true, client.resolver
-	ctx, cancel := context.WithTimeout(client.lifetime, successorLookupTimeout)
+// lookUpSuccessor asks the node at url for its endpoint list. It reports whether the client has moved to a successor.
+func (client *Client) lookUpSuccessor(url string) bool {
+	previousID := client.cluster.getID()
+	ctx, cancel := context.WithTimeout(client.lifetime, listFetchTimeout)
 	defer cancel()
-	list, err := lookup.fetchList(ctx)
-	if err != nil || !list.Succeeds(previousID) {
+	list, _ := client.fetchListFrom(ctx, url)
+	if list == nil || !list.Succeeds(previousID) {
 		return false
 	}
-	// Fixed URLs, such as that of a load balancer, stay if they lead to the successor.
-	hasFixedURLs := config.EndpointList == nil || config.DisableEndpointRefresh
+	if list = client.confirmList(client.lifetime, list); !list.Succeeds(previousID) || client.lifetime.Err() != nil {
+		return false
+	}
 	// A cache file that cannot be written must not fail the call.
-	_ = client.adoptAndSaveList(list, hasFixedURLs && nodeClusterID == list.clusterID)
+	_ = client.adoptAndSaveList(list, client.fixed.selectURLs(list))
 	return client.cluster.getID() != previousID
 }
 

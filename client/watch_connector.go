@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -29,6 +30,7 @@ type streamConnector struct {
 	// may be asked again. clusterRetryTime applies to all nodes.
 	retryTimes       map[string]time.Duration
 	clusterRetryTime time.Duration
+	drawCount        int
 }
 
 // streamAttempt has a stream or a failure. With neither, it reports that the node has accepted the request.
@@ -98,12 +100,18 @@ func (connector *streamConnector) drawEndpoint(isPending map[string]bool) *endpo
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	client.scheduleRefresh(client.getTime())
-	for _, allowsRetry := range []bool{false, true} {
-		url, isFound := client.selector.DrawNode(client.getTime(), func(url string) bool {
-			retryTime, hasFailed := connector.retryTimes[url]
-			return !isPending[url] && (!hasFailed || allowsRetry && retryTime <= now)
-		})
-		if isFound {
+	isIdle := func(url string) bool { return !isPending[url] && connector.retryTimes[url] <= now }
+	isUntried := func(url string) bool {
+		_, hasFailed := connector.retryTimes[url]
+		return !hasFailed && isIdle(url)
+	}
+	filters := []func(string) bool{isUntried, isIdle}
+	if connector.drawCount++; client.list.isCombined && connector.drawCount%2 == 1 {
+		// All of a successor's own URLs may be unreachable.
+		filters = slices.Insert(filters, 0, func(url string) bool { return isIdle(url) && client.fixed.list.hasURL(url) })
+	}
+	for _, isEligible := range filters {
+		if url, isFound := client.selector.DrawNode(client.getTime(), isEligible); isFound {
 			client.counters.Attempts++
 			return client.getEndpoint(url)
 		}

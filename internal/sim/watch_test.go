@@ -137,9 +137,13 @@ func TestMovingToALaggingNodeNeverGoesBack(t *testing.T) {
 		changeCount, proofCount := moving.ChangeCount, moving.ProofCount
 		moving.Connect(nodes[1])
 		f.RunFor(500 * time.Millisecond)
-		f.require(moving.ProofCount == proofCount, "the lagging node sent a proof")
+		f.require(moving.ProofCount == proofCount && moving.ChangeCount == changeCount, "the lagging node sent a proof or a change")
 		f.removeRules(lag)
 		f.waitForProof(moving)
+		if isDelete {
+			// A new stream repeats the absence.
+			changeCount++
+		}
 		f.require(moving.ChangeCount == changeCount, "the follower got %d more changes", moving.ChangeCount-changeCount)
 	}
 }

@@ -106,6 +106,9 @@ func (flags *Flags) Load() (Settings, error) {
 		}
 		settings.onSuccessor = newSuccessorRecorder(flags.endpointsFile, os.Stderr)
 		settings.Endpoints, settings.ClusterID, settings.namedList = current.GetURLs(), current.GetClusterID(), list
+		if current.Succeeds(strings.ToLower(flags.clusterID)) {
+			flags.clusterID = ""
+		}
 	}
 	if len(settings.Endpoints) == 0 {
 		settings.Endpoints, settings.ClusterID = cluster.GetEndpoints(), cluster.ClusterID

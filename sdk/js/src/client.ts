@@ -35,10 +35,9 @@ export class Client {
     this.transport = new Transport(config);
     this.writer = new Writer(this.transport);
     this.refresher = new Refresher(this.transport, config.endpointStorage);
-    const hasFixedURLs = Array.isArray(config.endpoints) || Boolean(config.disableEndpointRefresh);
-    const lookup = new SuccessorLookup(this.transport, this.refresher, hasFixedURLs);
+    const lookup = new SuccessorLookup(this.transport, this.refresher);
     this.transport.onWrongCluster = (node) => lookup.askNode(node);
-    if (!hasFixedURLs) {
+    if (!this.transport.fixedRoster) {
       this.transport.onCall = () => this.refresher.scheduleRefresh();
     }
   }

@@ -18,10 +18,7 @@ export async function discoverClusterId(
   const spares = Array.from({ length: Math.min(candidates.length, MAX_SAMPLE_SIZE) }, drawURL);
   const controller = new AbortController();
   const timer = setTimeout(() => controller.abort(), DISCOVERY_TIMEOUT_MS);
-  const hedgeDelay = new Promise<void>((resolve) => {
-    const hedgeTimer = setTimeout(resolve, HEDGE_DELAY_MS);
-    controller.signal.addEventListener("abort", () => resolve(clearTimeout(hedgeTimer)));
-  });
+  const hedgeDelay = waitUnlessAborted(HEDGE_DELAY_MS, controller.signal);
   const answers: (string | undefined)[] = [];
   const findMajority = () => {
     const votes = new Set(answers.filter(Boolean)).size === 1 ? answers : answers.slice(0, sample.length);
@@ -46,4 +43,11 @@ export async function discoverClusterId(
     throw new ShiftKVError("unexpected-response", message);
   }
   return clusterId;
+}
+
+export function waitUnlessAborted(delayMs: number, signal: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const timer = setTimeout(resolve, delayMs);
+    signal.addEventListener("abort", () => resolve(clearTimeout(timer)));
+  });
 }

@@ -13,6 +13,23 @@ export interface Roster {
   urls: readonly string[];
   /** Is empty, or partitions `urls`. */
   urlsByZone: readonly (readonly string[])[];
+  /** Is set if the roster has both a client's fixed URLs and others. */
+  fixedURLs?: readonly string[] | undefined;
+}
+
+/** The URLs of `fixed` form a zone, so a call soon tries one, however many other URLs are unreachable. */
+export function addFixedURLs(roster: Roster, fixed: Roster): Roster {
+  const fixedURLs = new Set(fixed.urls);
+  const others = roster.urls.filter((url) => !fixedURLs.has(url));
+  return others.length === 0
+    ? { ...roster, digest: undefined, urls: fixed.urls, urlsByZone: fixed.urlsByZone }
+    : {
+        ...roster,
+        digest: undefined,
+        urls: [...fixed.urls, ...others],
+        urlsByZone: [fixed.urls, others],
+        fixedURLs: fixed.urls,
+      };
 }
 
 /** Throws a `TypeError` if `source` is invalid. With `requiresSecureTransport`, each URL must be https or on loopback. */

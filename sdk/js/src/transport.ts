@@ -1,7 +1,7 @@
 import { checkRequestId, ClusterBinding, createRequestId } from "./binding.js";
 import { discoverClusterId } from "./discovery.js";
 import { prependParameter } from "./encoding.js";
-import { parseRoster, type Roster } from "./endpoint-list.js";
+import { addFixedURLs, parseRoster, type Roster } from "./endpoint-list.js";
 import type { PlannedAttempt } from "./hedging/planned-attempt.js";
 import { Selector } from "./hedging/selector.js";
 import { READ_SCHEDULE, TrafficClass, WRITE_SCHEDULE } from "./hedging/traffic-class.js";
@@ -32,6 +32,8 @@ export function createReadRequest(target: string, method: "GET" | "HEAD" = "GET"
 /** The endpoints of a client, and the `fetch` calls to them. */
 export class Transport {
   roster: Roster;
+  /** Has the configured URLs, unless the client refreshes them in the background. */
+  readonly fixedRoster: Roster | undefined;
   readonly selector: Selector;
   readonly trafficClasses = {
     read: new TrafficClass(READ_SCHEDULE, performance.now(), Math.random),
@@ -40,6 +42,12 @@ export class Transport {
   onCall: (() => void) | undefined;
   /** Runs before a reply from another cluster, or from a retired one, is checked. It may change `cluster`. */
   onWrongCluster: ((node: string) => Promise<void>) | undefined;
+  /** Runs once the client's URLs have named its cluster, before any answer counts. It may change `cluster`. */
+  onFirstCluster: (() => void) | undefined;
+  /** Runs after a change of `clusterIdsByUrl`. */
+  onURLChange: (() => void) | undefined;
+  /** Has the cluster that was last seen at each URL. */
+  readonly clusterIdsByUrl = new Map<string, string>();
   isClosed = false;
   readonly counters = { reads: 0, writes: 0, attempts: 0, hedges: 0, retries: 0 };
   /** Called by `close`. Every call and every attempt in progress has one entry. */
@@ -57,6 +65,7 @@ export class Transport {
     }
     this.#config = { ...config };
     this.roster = this.parseEndpoints(config.endpoints);
+    this.fixedRoster = Array.isArray(config.endpoints) || config.disableEndpointRefresh ? this.roster : undefined;
     this.cluster = new ClusterBinding(config.clusterId ?? this.roster.clusterId, config.token);
     this.bindToCluster(this.roster);
     this.selector = new Selector(this.roster.urls, this.roster.urlsByZone, Math.random);
@@ -67,14 +76,13 @@ export class Transport {
   }
 
   /**
-   * Returns false if the client has a newer list. After an error, the endpoints are unchanged. With `keepsURLs`, the
-   * client takes only the cluster from `list`.
+   * Returns false if the client has a newer list. After an error, the endpoints are unchanged. With `keepsFixedURLs`,
+   * the client does not lose those, which may be the only ones that it can reach.
    */
-  adoptEndpoints(list: unknown, keepsURLs = false): boolean {
-    const { clusterId, predecessors } = parseRoster(list, false);
-    const roster = keepsURLs
-      ? { ...this.roster, clusterId, predecessors, version: 0n, digest: undefined }
-      : this.parseEndpoints(list);
+  adoptEndpoints(list: unknown, keepsFixedURLs: boolean): boolean {
+    const listed = this.parseEndpoints(list);
+    const roster = keepsFixedURLs && this.fixedRoster ? addFixedURLs(listed, this.fixedRoster) : listed;
+    const { clusterId } = roster;
     if (clusterId && (this.cluster.leaveTimes.has(clusterId) || this.roster.predecessors?.includes(clusterId))) {
       return false;
     }
@@ -105,7 +113,7 @@ export class Transport {
     if (!this.cluster.id && this.roster.urls.length > 1) {
       try {
         this.discovery ??= this.discoverCluster().finally(() => (this.discovery = undefined));
-        this.cluster.id = await this.discovery;
+        this.bindFirstCluster(await this.discovery);
       } catch (cause) {
         return decodeNetworkError(cause);
       }
@@ -117,12 +125,19 @@ export class Transport {
     if (isMisdirected) {
       this.cluster.countWrites(requestedId, -writeCount);
     }
-    this.cluster.id ??= reply.clusterId;
+    this.bindFirstCluster(reply.clusterId);
     const isCurrent = (requestedId ?? reply.clusterId) === this.cluster.id;
     if (reply.clusterId && isCurrent && (isMisdirected || reply.clusterId !== this.cluster.id)) {
       await this.onWrongCluster?.(plan.node);
     }
     return this.cluster.checkReply(reply);
+  }
+
+  private bindFirstCluster(clusterId: string | undefined): void {
+    if (!this.cluster.id && clusterId) {
+      this.cluster.id = clusterId;
+      this.onFirstCluster?.();
+    }
   }
 
   private discoverCluster(): Promise<string> {
@@ -166,7 +181,12 @@ export class Transport {
       });
       const streamReply = request.headers.Accept === EVENT_STREAM_TYPE ? decodeStreamResponse(response) : undefined;
       const reply = streamReply ?? (await decodeResponse(response, request.method, controller.signal, onProgress));
-      return checkRequestId(reply, response.headers, requestId);
+      const checked = checkRequestId(reply, response.headers, requestId);
+      if (checked.clusterId && checked.clusterId !== this.clusterIdsByUrl.get(node)) {
+        this.clusterIdsByUrl.set(node, checked.clusterId);
+        this.onURLChange?.();
+      }
+      return checked;
     } catch (cause) {
       return decodeNetworkError(cause);
     } finally {

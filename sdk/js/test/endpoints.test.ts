@@ -26,8 +26,9 @@ test("an old list works, is refreshed once in the background, and is saved for t
   assert.equal(client.getCounters().reads, 3);
 
   current = createList(4, "https://node-0.test");
+  const requestCount = requests.length;
   await runUntilSettled(client.refreshEndpoints());
-  assert.equal(requests.at(-1)?.url.searchParams.get("known_version"), "5");
+  assert.equal(requests[requestCount]?.url.searchParams.get("known_version"), "5");
   assert.equal(client.getEndpoints().length, 30);
 
   const countEndpoints = () => new Client({ endpoints: SHIPPED, endpointStorage }).getEndpoints().length;

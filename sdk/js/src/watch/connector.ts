@@ -18,6 +18,7 @@ export class Connector {
   /** Has the nodes that have failed since the last stable stream, and the time from which each may be asked again. */
   private readonly retryTimes = new Map<string, number>();
   private clusterRetryTime = 0;
+  private drawCount = 0;
   private acceptedAt = -Infinity;
   private readonly streams = new Set<Stream>();
   private readonly streamCounts: Map<string, number>;
@@ -106,9 +107,16 @@ export class Connector {
     const now = this.clock.getTime();
     const pendingNodes = new Set([...this.streams].map((stream) => stream.node));
     let [bestNode, bestRank]: [string | undefined, number] = [undefined, Infinity];
-    for (const node of now < this.clusterRetryTime ? [] : this.transport.roster.urls) {
+    const { urls, fixedURLs } = this.transport.roster;
+    // All of a successor's own URLs may be unreachable.
+    const preferred = new Set(++this.drawCount % 2 === 1 ? fixedURLs : []);
+    for (const node of now < this.clusterRetryTime ? [] : urls) {
       const retryTime = this.retryTimes.get(node);
-      const rank = (retryTime === undefined ? 0 : 1e6) + (this.streamCounts.get(node) ?? 0) + Math.random();
+      const rank =
+        (preferred.has(node) ? 0 : 2e6) +
+        (retryTime === undefined ? 0 : 1e6) +
+        (this.streamCounts.get(node) ?? 0) +
+        Math.random();
       if (rank < bestRank && (retryTime ?? now) <= now && !pendingNodes.has(node)) {
         [bestNode, bestRank] = [node, rank];
       }

@@ -60,7 +60,7 @@ export function createFakeNetwork(t: TestContext, handleRequest: Handler, config
 export const CLUSTER_ID = "0123456789abcdef".repeat(2);
 
 /** Names the request and the cluster as a node does, unless the handler has named others. */
-function addBindingHeaders(response: Response, { url, headers }: SentRequest): Response {
+export function addBindingHeaders(response: Response, { url, headers }: SentRequest): Response {
   const requestId = url.searchParams.get("request_id") ?? headers.get("Shiftkv-Request-Id")!;
   response.headers.set("Shiftkv-Request-Id", response.headers.get("Shiftkv-Request-Id") ?? requestId);
   response.headers.set("Shiftkv-Cluster-Id", response.headers.get("Shiftkv-Cluster-Id") ?? CLUSTER_ID);

@@ -3,22 +3,26 @@
 import contextlib
 import http.client
 import json
+import math
 import secrets
 import socket
 import ssl
 import threading
-from collections.abc import Mapping
+import time
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
 from ._cluster import Endpoint
 from ._errors import ShiftKVError
+from ._transfer import LARGE_BODY_SIZE, PIECE_SIZE, Transfer
 
 MAX_VALUE_SIZE = 1 << 20
-LARGE_BODY_SIZE = 1 << 16
 PROBLEM_TYPE_PREFIX = "urn:shiftkv:problem:"
 # Frees a silent node for another attempt, which a small cluster needs after lost replies.
 SOCKET_TIMEOUT_SECONDS = 5.0
+# The response to a large upload has the further time in which buffers pass the body on at this rate.
+MIN_UPLOAD_BYTES_PER_SECOND = 1 << 16
 MAX_RETRY_AFTER_SECONDS = 10
 NETWORK_ERRORS = (OSError, ValueError, http.client.HTTPException)
 
@@ -55,11 +59,14 @@ class Reply:
 class Attempt:
     """`fetch_reply` runs in its own thread, and another thread may call `cancel`."""
 
-    def __init__(self, endpoint: Endpoint, cluster_id: str, tls_context: ssl.SSLContext | None) -> None:
-        self.is_receiving_large_body = False
+    def __init__(
+        self, endpoint: Endpoint, cluster_id: str, tls_context: ssl.SSLContext | None, deadline: float = math.inf
+    ) -> None:
+        self.transfer: Transfer | None = None
         self.endpoint = endpoint
         self.cluster_id = cluster_id
         self._tls_context = tls_context
+        self._call_deadline = deadline
         self._request_id = secrets.token_hex(8)
         # Keeps `cancel` from using a descriptor that has been closed and reused.
         self._lock = threading.Lock()
@@ -90,10 +97,14 @@ class Attempt:
         return ShiftKVError("network-error", f"{self.endpoint.host}:{self.endpoint.port}: {error!r}")
 
     def _create_connection(self) -> http.client.HTTPConnection:
-        host, port = self.endpoint.host, self.endpoint.port
+        host, port, timeout = self.endpoint.host, self.endpoint.port, self._limit_timeout(SOCKET_TIMEOUT_SECONDS)
         if self.endpoint.is_tls:
-            return http.client.HTTPSConnection(host, port, timeout=SOCKET_TIMEOUT_SECONDS, context=self._tls_context)
-        return http.client.HTTPConnection(host, port, timeout=SOCKET_TIMEOUT_SECONDS)
+            return http.client.HTTPSConnection(host, port, timeout=timeout, context=self._tls_context)
+        return http.client.HTTPConnection(host, port, timeout=timeout)
+
+    def _limit_timeout(self, seconds: float) -> float:
+        """A timeout of 0 would make the socket non-blocking."""
+        return max(min(seconds, self._call_deadline - time.monotonic()), 0.001)
 
     def _enable_cancellation(self, connected_socket: socket.socket) -> None:
         with self._lock:
@@ -106,17 +117,38 @@ class Attempt:
 
     def _send_request(self, connection: http.client.HTTPConnection, request: Request) -> None:
         headers = {**request.headers, "Shiftkv-Cluster-Id": self.cluster_id, "Shiftkv-Request-Id": self._request_id}
+        body: bytes | Iterator[bytes] | None = request.body
         if request.body is not None:
-            headers["Shiftkv-Size"] = str(len(request.body))
+            headers["Shiftkv-Size"] = headers["Content-Length"] = str(len(request.body))
+            if len(request.body) > LARGE_BODY_SIZE:
+                body = self._generate_pieces(connection.sock, request.body)
         # A node may refuse a request and close the connection before it has read the body.
         with contextlib.suppress(BrokenPipeError, ConnectionResetError):
-            connection.request(request.method, self.endpoint.base_path + request.target, request.body, headers)
+            connection.request(request.method, self.endpoint.base_path + request.target, body, headers)
+
+    def _generate_pieces(self, connected_socket: socket.socket, body: bytes) -> Iterator[bytes]:
+        # Otherwise the kernel would accept the whole body at once, and hide its progress.
+        with contextlib.suppress(AttributeError, OSError):
+            connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, PIECE_SIZE)
+        transfer = self.transfer = Transfer(len(body), is_upload=True)
+        for offset in range(0, len(body), PIECE_SIZE):
+            yield body[offset : offset + PIECE_SIZE]
+            transfer.record_piece(PIECE_SIZE)
+        connected_socket.settimeout(
+            self._limit_timeout(SOCKET_TIMEOUT_SECONDS + len(body) / MIN_UPLOAD_BYTES_PER_SECOND)
+        )
 
     def _exchange_messages(self, connection: http.client.HTTPConnection, request: Request) -> Reply:
         self._send_request(connection, request)
         with connection.getresponse() as response:
-            self.is_receiving_large_body = parse_integer(response.headers.get("Shiftkv-Size", "")) > LARGE_BODY_SIZE
-            return self._decode_response(response.status, response.headers, response.read(MAX_VALUE_SIZE + 1))
+            transfer = Transfer(parse_integer(response.headers.get("Shiftkv-Size", "")), is_upload=False)
+            if transfer.size > LARGE_BODY_SIZE:
+                self.transfer = transfer
+            body = bytearray()
+            while len(body) <= MAX_VALUE_SIZE and (piece := response.read1(PIECE_SIZE)):
+                body += piece
+                transfer.record_piece(len(piece))
+            return self._decode_response(response.status, response.headers, bytes(body))
 
     def _decode_response(self, status: int, headers: http.client.HTTPMessage, body: bytes) -> Reply:
         # A node that refuses a request unread sends no IDs, but its Retry-After still applies.

@@ -17,6 +17,7 @@ from typing import Any
 from ._attempt import Attempt, Reply, Request, parse_json_object
 from ._cluster import Endpoint, list_predecessors, parse_endpoints, select_cluster_id
 from ._errors import ShiftKVError
+from ._list_confirmation import CONFIRMATION_COUNT, confirm_list, fetch_list, is_successor
 
 # Follows a lookup that has found no successor.
 LOOKUP_INTERVAL_SECONDS = 1.0
@@ -28,6 +29,8 @@ class Cluster:
     endpoints: Sequence[Endpoint]
     predecessors: frozenset[str]
     tls_context: ssl.SSLContext | None
+    # Is empty unless `endpoints` has both the client's plain URLs and others, which may all be unreachable.
+    fixed_endpoints: Sequence[Endpoint] = ()
 
 
 class Binding:
@@ -44,9 +47,11 @@ class Binding:
         cache_file: str | os.PathLike[str] | None,
     ) -> None:
         self._requires_secure_transport = bool(token) and not allow_plaintext_tokens
-        self._has_fixed_urls = not isinstance(source, Mapping)
         self._cache_file = Path(cache_file) if cache_file else None
         endpoints = self._parse_endpoints(source)
+        # The client never loses plain URLs. It also uses those of a successor, until the plain ones lead there.
+        self._fixed_urls = [] if isinstance(source, Mapping) else list(source)
+        self._fixed_endpoints = endpoints if self._fixed_urls else []
         self.cluster = Cluster(
             select_cluster_id(source, cluster_id, token),
             endpoints,
@@ -58,6 +63,8 @@ class Binding:
         # The clusters that may have received a write are `_written_ids`, and those of `_pending_writes`.
         self._written_ids: set[str] = set()
         self._pending_writes: set[Attempt] = set()
+        # The cluster that was last seen at each endpoint.
+        self._cluster_ids: dict[Endpoint, str] = {}
         self._next_lookup_time = 0.0
         self._move_lock = threading.Lock()
         self._load_cache_file()
@@ -71,6 +78,8 @@ class Binding:
             self._written_ids.add(attempt.cluster_id)
         self._pending_writes.discard(attempt)
         self.look_up_successor(attempt, reply)
+        if reply.status == 200:
+            self.record_answer(attempt)
         if attempt.cluster_id != self.cluster.id:
             return Reply(error=create_moved_error())
         return reply
@@ -91,16 +100,44 @@ class Binding:
         if not node_cluster_id or attempt.cluster_id != self.cluster.id or now < self._next_lookup_time:
             return
         self._next_lookup_time = now + LOOKUP_INTERVAL_SECONDS
-        lookup = Attempt(attempt.endpoint, node_cluster_id, self.cluster.tls_context)
-        document = parse_json_object(lookup.fetch_reply(Request("GET", "/v1/endpoints?format=compact")).body)
+        cluster = self.cluster
+
+        def fetch_document(endpoint: Endpoint, expected_id: str = cluster.id) -> dict[str, Any]:
+            document, self._cluster_ids[endpoint] = fetch_list(endpoint, expected_id, cluster.tls_context)
+            return document
+
+        if is_successor(document := fetch_document(attempt.endpoint, node_cluster_id), cluster.id):
+            document = confirm_list(document, cluster.endpoints, fetch_document)
+        document = self._create_fixed_list(document.get("cluster_id"), document.get("predecessors")) or document
         # Another process may have saved a later successor's list, which this one must not replace.
         self._load_cache_file()
-        # Fixed URLs, such as that of a load balancer, stay if they lead to the successor.
-        if self._adopt_successor(document, self._has_fixed_urls and document.get("cluster_id") == node_cluster_id):
+        if self._adopt_successor(document):
             self._next_lookup_time = 0.0
             self._save_cache_file(document)
 
-    def _adopt_successor(self, document: dict[str, Any], keeps_urls: bool) -> bool:
+    def record_answer(self, attempt: Attempt) -> None:
+        """Stop using a successor's own URLs if the plain ones now lead there."""
+        if attempt.endpoint not in self.cluster.fixed_endpoints or not self._move_lock.acquire(blocking=False):
+            return
+        try:
+            cluster, self._cluster_ids[attempt.endpoint] = self.cluster, attempt.cluster_id
+            if document := self._create_fixed_list(cluster.id, sorted(cluster.predecessors)):
+                self.cluster = Cluster(cluster.id, self._fixed_endpoints, cluster.predecessors, cluster.tls_context)
+        finally:
+            self._move_lock.release()
+        # Another process may have saved a later successor's list.
+        self._load_cache_file()
+        if document and self.cluster.id == cluster.id:
+            self._save_cache_file(document)
+
+    def _create_fixed_list(self, cluster_id: object, predecessors: object) -> dict[str, Any] | None:
+        """Return a list with the plain URLs if they lead to `cluster_id`. One of many URLs decides nothing."""
+        count = sum(self._cluster_ids.get(endpoint, "") == cluster_id for endpoint in self._fixed_endpoints)
+        if count < (CONFIRMATION_COUNT if len(self._fixed_endpoints) > CONFIRMATION_COUNT else 1):
+            return None
+        return {"format": 1, "cluster_id": cluster_id, "predecessors": predecessors, "urls": self._fixed_urls}
+
+    def _adopt_successor(self, document: dict[str, Any]) -> bool:
         """Return False unless `document` is the valid list of a successor."""
         if not self._move_lock.acquire(blocking=False):
             return False
@@ -109,10 +146,13 @@ class Binding:
             successor_id = select_cluster_id(document, None, None)
             if previous.id not in predecessors or successor_id in previous.predecessors | {previous.id}:
                 return False
-            endpoints = previous.endpoints if keeps_urls else self._parse_endpoints(document)
+            endpoints = list(dict.fromkeys(self._fixed_endpoints + self._parse_endpoints(document)))
+            fixed_endpoints = self._fixed_endpoints if len(endpoints) > len(self._fixed_endpoints) else ()
             tls_context = select_tls_context(previous.tls_context, endpoints)
             self._leave_times[previous.id] = math.inf
-            self.cluster = Cluster(successor_id, endpoints, previous.predecessors | predecessors, tls_context)
+            self.cluster = Cluster(
+                successor_id, endpoints, previous.predecessors | predecessors, tls_context, fixed_endpoints
+            )
             self._leave_times[previous.id] = time.time_ns() // 1_000_000
         except (TypeError, ValueError):
             return False
@@ -133,7 +173,7 @@ class Binding:
         """Ignore a file that is missing, damaged or an unrelated cluster's."""
         if self._cache_file:
             with contextlib.suppress(OSError):
-                self._adopt_successor(parse_json_object(self._cache_file.read_bytes()), False)
+                self._adopt_successor(parse_json_object(self._cache_file.read_bytes()))
 
     def _save_cache_file(self, document: dict[str, Any]) -> None:
         """A file that cannot be written must not fail the call."""

@@ -1,6 +1,7 @@
 """The schedule of a call's attempts. Calls share no state, so a failure of one never delays another."""
 
 import dataclasses
+import itertools
 import queue
 import random
 import threading
@@ -9,16 +10,21 @@ from collections import deque
 from collections.abc import Callable
 from typing import TypeVar
 
-from ._attempt import LARGE_BODY_SIZE, Attempt, Reply, Request
+from ._attempt import Attempt, Reply, Request
 from ._binding import Binding, Cluster
 from ._cluster import Endpoint
 from ._errors import ShiftKVError
+from ._transfer import LARGE_BODY_SIZE, MAX_STALL_SECONDS
 
 # A call reaches a dozen nodes within 2 s. Failures do not shorten an interval, so they cannot multiply the load.
 FAST_ATTEMPT_COUNT = 12
 FAST_INTERVAL_SECONDS = 0.15
 # Applies after the fast attempts, and to large bodies, whose copies would compete for the caller's link.
 SLOW_INTERVAL_SECONDS = 1.0
+# A proxy's buffer hides the progress of an upload, so the next attempt allows for this rate.
+ASSUMED_UPLOAD_BYTES_PER_SECOND = 1 << 18
+# The duration after which the rates of two downloads are comparable.
+COMPARISON_SECONDS = 0.3
 
 Result = TypeVar("Result")
 
@@ -36,18 +42,20 @@ class Call:
         self._retry_times: dict[Endpoint, float] = {}
         self._cluster_retry_time = 0.0
         self._attempt_count = 0
-        self._last_attempt_time = float("-inf")
+        self._last_attempt_time = self._deadline = float("-inf")
 
     def wait_for_result(self, decode_reply: Callable[[Reply], Result | None], timeout_seconds: float) -> Result:
         """Return the first result that is not None. Raise ShiftKVError after a rejection or a timeout."""
-        deadline = time.monotonic() + timeout_seconds
+        deadline = self._deadline = time.monotonic() + timeout_seconds
         last_error: ShiftKVError | None = None
         try:
             while (now := time.monotonic()) < deadline:
-                if self._replies.empty() and now >= self._get_next_attempt_time():
+                self._cancel_slower_downloads(now)
+                if self._replies.empty() and now >= self._get_next_attempt_time(now):
                     self._start_attempt(now)
-                next_attempt_time = self._get_next_attempt_time()
-                wake_time = next_attempt_time if next_attempt_time > now else now + FAST_INTERVAL_SECONDS
+                wake_time = now + FAST_INTERVAL_SECONDS
+                if (next_attempt_time := self._get_next_attempt_time(now)) > now:
+                    wake_time = min(wake_time, next_attempt_time)
                 try:
                     endpoint, reply = self._replies.get(timeout=min(wake_time, deadline) - now)
                 except queue.Empty:
@@ -64,12 +72,31 @@ class Call:
         message = f"no result from {self._attempt_count} attempts in {timeout_seconds:.3g} s"
         raise ShiftKVError("timeout", f"{message}; the last error was {last_error}" if last_error else message)
 
-    def _get_next_attempt_time(self) -> float:
+    def _get_next_attempt_time(self, now: float) -> float:
+        """A transfer that will end in time postpones the next attempt, because the slow link may be the caller's."""
+        transfers = [attempt.transfer for attempt in self._pending_attempts.values() if attempt.transfer]
         is_large_upload = len(self._request.body or b"") > LARGE_BODY_SIZE
-        is_large_download = any(attempt.is_receiving_large_body for attempt in self._pending_attempts.values())
-        is_slow = is_large_upload or is_large_download or self._attempt_count >= FAST_ATTEMPT_COUNT
-        interval = SLOW_INTERVAL_SECONDS if is_slow else FAST_INTERVAL_SECONDS
-        return max(self._last_attempt_time + interval, self._cluster_retry_time)
+        is_slow = is_large_upload or transfers or self._attempt_count >= FAST_ATTEMPT_COUNT
+        times = [self._last_attempt_time + (SLOW_INTERVAL_SECONDS if is_slow else FAST_INTERVAL_SECONDS)]
+        for transfer in transfers:
+            if transfer.is_upload and transfer.is_complete():
+                times.append(transfer.progressed_at + len(transfers) * transfer.size / ASSUMED_UPLOAD_BYTES_PER_SECOND)
+            elif transfer.estimate_end(now) < self._deadline:
+                times.append(transfer.progressed_at + MAX_STALL_SECONDS)
+        return max(*times, self._cluster_retry_time)
+
+    def _cancel_slower_downloads(self, now: float) -> None:
+        """Keep the download that will end first."""
+        end_times = {
+            attempt: transfer.estimate_end(now)
+            for attempt in self._pending_attempts.values()
+            if (transfer := attempt.transfer)
+            and not transfer.is_upload
+            and now - transfer.started_at > COMPARISON_SECONDS
+        }
+        for attempt, end_time in end_times.items():
+            if end_time > min(end_times.values()):
+                attempt.cancel()
 
     def _start_attempt(self, now: float) -> None:
         """Do nothing if every node has a pending attempt or is within its Retry-After."""
@@ -77,7 +104,10 @@ class Call:
         if cluster is not self._cluster:
             idle_endpoints = [endpoint for endpoint in cluster.endpoints if endpoint not in self._pending_attempts]
             self._cluster, self._idle_endpoints = cluster, deque(random.sample(idle_endpoints, len(idle_endpoints)))
-        endpoint = next((idle for idle in self._idle_endpoints if self._retry_times.get(idle, now) <= now), None)
+        # Every second attempt prefers a plain URL to a successor's own.
+        preferred = cluster.fixed_endpoints if self._attempt_count % 2 == 1 else ()
+        candidates = itertools.chain(filter(preferred.__contains__, self._idle_endpoints), self._idle_endpoints)
+        endpoint = next((idle for idle in candidates if self._retry_times.get(idle, now) <= now), None)
         if endpoint is None:
             return
         request = self._request
@@ -85,12 +115,21 @@ class Call:
             attempt_kind = "hedge" if self._pending_attempts else "retry"
             request = dataclasses.replace(request, headers={**request.headers, "Shiftkv-Attempt": attempt_kind})
         self._idle_endpoints.remove(endpoint)
-        attempt = self._pending_attempts[endpoint] = Attempt(endpoint, cluster.id, cluster.tls_context)
+        attempt = self._pending_attempts[endpoint] = Attempt(endpoint, cluster.id, cluster.tls_context, self._deadline)
         self._attempt_count += 1
         self._last_attempt_time = now
-        threading.Thread(
-            target=lambda: self._replies.put((endpoint, self._binding.fetch_reply(attempt, request))), daemon=True
-        ).start()
+
+        def run_attempt() -> None:
+            self._replies.put((endpoint, self._binding.fetch_reply(attempt, request)))
+
+        try:
+            threading.Thread(target=run_attempt, daemon=True).start()
+        except RuntimeError as error:
+            # The process is at its thread limit, or is exiting. The call continues without hedges.
+            if len(self._pending_attempts) == 1:
+                run_attempt()
+            else:
+                self._replies.put((endpoint, Reply(error=ShiftKVError("network-error", f"no thread: {error}"))))
 
     def _record_failure(self, endpoint: Endpoint, reply: Reply) -> None:
         del self._pending_attempts[endpoint]

@@ -74,19 +74,19 @@ class Watch(Generic[KeyType]):
         with self._condition:
             if self._is_closed:
                 raise ValueError("the watch is closed")
-            previous_keys, self._caller_keys = self._caller_keys.keys(), caller_keys
+            previous_keys = self._caller_keys.keys()
             if caller_keys.keys() == previous_keys:
+                self._caller_keys = caller_keys
                 return
             current_until = self._get_current_until() if caller_keys.keys() <= previous_keys else -math.inf
             cluster_id = self._owner.binding.cluster.id
-            self._states = {
+            states = {
                 key: self._states.get(key) or KeyState(versions.get(key, 0), cluster_id=cluster_id)
                 for key in caller_keys
             }
+            self._replace_batches(states, current_until)
+            self._caller_keys, self._states = caller_keys, states
             self._pending = {key: item for key, item in self._pending.items() if key in caller_keys}
-            for batch in self._batches:
-                batch.close()
-            self._batches = [Batch(self._owner, states, current_until) for states in split_batches(self._states)]
             self._condition.notify_all()
 
     def get_status(self) -> Status:
@@ -130,6 +130,17 @@ class Watch(Generic[KeyType]):
                     return Update(changes, status, next(causes, None))
                 self._condition.wait(min(until - now if now < until else math.inf, STATUS_CHECK_INTERVAL_SECONDS))
         raise StopIteration
+
+    def _replace_batches(self, states: dict[bytes, KeyState], current_until: float) -> None:
+        """Keep the previous batches if a thread cannot start. The new ones wait for the condition."""
+        unused: list[Batch] = []
+        try:
+            for batch_states in split_batches(states):
+                unused.append(Batch(self._owner, batch_states, current_until))
+            self._batches, unused = unused, self._batches
+        finally:
+            for batch in unused:
+                batch.close()
 
     def _add_change(self, key: bytes, item: Item | None) -> None:
         # An earlier proof may be from before `key` was added, and a later one includes `item`.

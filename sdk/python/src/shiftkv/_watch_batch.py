@@ -76,6 +76,7 @@ class Batch:
         self._retry_times: dict[Endpoint, float] = {}
         self._interval = MIN_ATTEMPT_INTERVAL_SECONDS
         self._next_attempt_time = 0.0
+        self._attempt_count = 0
         self._is_closed = False
         self._wakeup = threading.Event()
         threading.Thread(target=self._start_attempts, daemon=True).start()
@@ -115,7 +116,9 @@ class Batch:
         ]
         if not idle:
             return
-        endpoint = random.choice([node for node in idle if node not in self._retry_times] or idle)
+        self._attempt_count += 1
+        preferred = [node for node in cluster.fixed_endpoints if self._attempt_count % 2 == 1 and node in idle]
+        endpoint = random.choice(preferred or [node for node in idle if node not in self._retry_times] or idle)
         parameters: list[tuple[str, bytes | str | int]] = []
         for key, state in self._states.items():
             if state.cluster_id != cluster.id:
@@ -125,7 +128,10 @@ class Batch:
                 parameters.append(("if_none_match", 0 if state.is_absent else state.version))
         target = "/v1/watch?" + urlencode(parameters + ([("resume", self._resume)] if self._resume else []))
         stream = self._streams[endpoint] = Stream(endpoint, cluster.id, cluster.tls_context)
-        threading.Thread(target=self._read_stream, args=(endpoint, stream, target), daemon=True).start()
+        try:
+            threading.Thread(target=self._read_stream, args=(endpoint, stream, target), daemon=True).start()
+        except RuntimeError as error:
+            self._record_failure(endpoint, stream, ShiftKVError("network-error", f"no thread for a stream: {error}"))
 
     def _read_stream(self, endpoint: Endpoint, stream: Stream, target: str) -> None:
         events = stream.read_events(target, self._owner.clock, lambda: self._claim_batch(endpoint, stream))
@@ -143,6 +149,7 @@ class Batch:
             self._record_failure(endpoint, stream, ShiftKVError("unexpected-response", f"invalid event: {error!r}"))
 
     def _claim_batch(self, endpoint: Endpoint, stream: Stream) -> bool:
+        self._owner.binding.record_answer(stream)
         with self._owner.condition:
             if self._streams.get(endpoint) is not stream:
                 return False

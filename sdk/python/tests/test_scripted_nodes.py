@@ -1,0 +1,159 @@
+"""Moves, large transfers and the thread limit, with scripted nodes."""
+
+import json
+import queue
+import tempfile
+import threading
+import time
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+from faulty_proxy import Exchange, Response, start_proxy
+from shiftkv import Client, ShiftKVError
+from shiftkv._attempt import Attempt, Request
+from shiftkv._failover import Call
+from shiftkv._transfer import Transfer
+
+OLD_ID, NEW_ID = "a" * 32, "b" * 32
+# Port 1 refuses connections.
+SUCCESSOR_LIST = {"format": 1, "cluster_id": NEW_ID, "predecessors": [OLD_ID], "urls": ["http://127.0.0.1:1/{1..900}"]}
+TIMEOUT_SECONDS = 30
+LARGE_SIZE = 1 << 20
+
+Node = Callable[[Exchange], Response]
+
+
+def create_node(cluster_id: str, endpoint_list: dict[str, Any]) -> Node:
+    """The node's value is its cluster ID. A retired one has the list of another cluster."""
+
+    def handle_exchange(exchange: Exchange) -> Response:
+        headers = {"Shiftkv-Cluster-Id": cluster_id, "Shiftkv-Request-Id": exchange.headers["Shiftkv-Request-Id"]}
+        is_list = exchange.target.startswith("/v1/endpoints")
+        if exchange.headers["Shiftkv-Cluster-Id"] != cluster_id or (
+            endpoint_list["cluster_id"] != cluster_id and not is_list
+        ):
+            return Response(
+                421, headers | {"Shiftkv-Size": "0", "Shiftkv-Problem": "urn:shiftkv:problem:wrong-cluster"}
+            )
+        outcome = {"outcome": "saved", "version": "7", "write_id": exchange.headers.get("Idempotency-Key")}
+        body = json.dumps(endpoint_list) if is_list else json.dumps(outcome) if exchange.body else cluster_id
+        return Response(200, headers | {"ETag": '"7"', "Shiftkv-Size": str(len(body))}, body.encode())
+
+    return handle_exchange
+
+
+PREDECESSOR = create_node(OLD_ID, {"format": 1, "cluster_id": OLD_ID, "urls": ["http://127.0.0.1:1"]})
+RETIRED, SUCCESSOR = create_node(OLD_ID, SUCCESSOR_LIST), create_node(NEW_ID, SUCCESSOR_LIST)
+
+
+def create_client(urls: list[str], **options: Any) -> Client:
+    return Client(urls, cluster_id=OLD_ID, token="secret", read_timeout=TIMEOUT_SECONDS, **options)
+
+
+class ScriptedNodeTest(unittest.TestCase):
+    def start_node(self, node: Node) -> str:
+        return self.enterContext(start_proxy("", node))
+
+    def move_client(self, client: Client, index: int = 0) -> None:
+        """Send one read to the endpoint at `index`, which returns after the lookup."""
+        binding = client._binding
+        binding.fetch_reply(Attempt(binding.cluster.endpoints[index], OLD_ID, None), Request("GET", "/v1/kv?key=a"))
+
+    def test_plain_url_outlasts_a_move_and_a_restart(self) -> None:
+        for self.target in (SUCCESSOR, RETIRED):
+            urls = [self.start_node(lambda exchange: self.target(exchange))]
+            cache_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "cache"
+            client = create_client(urls, endpoint_cache_file=cache_file)
+            self.move_client(client)
+            self.assertEqual(len(client._binding.cluster.endpoints), 901 if self.target is RETIRED else 1)
+            self.target = SUCCESSOR
+            for reader in (create_client(urls, endpoint_cache_file=cache_file), client):
+                self.assertEqual((reader.get_cluster_id(), reader.get("key").value.decode()), (NEW_ID, NEW_ID))
+                self.assertEqual(len(reader._binding.cluster.endpoints), 1)
+
+    def test_one_address_moves_a_client_only_if_no_two_others_contradict_it(self) -> None:
+        self.enterContext(mock.patch("shiftkv._list_confirmation.FETCH_TIMEOUT_SECONDS", TIMEOUT_SECONDS))
+        claimant = self.start_node(SUCCESSOR)
+        for others, expected_id in (
+            ([self.start_node(PREDECESSOR) for _ in range(2)], OLD_ID),
+            (["http://127.0.0.1:1/a", "http://127.0.0.1:1/b"], NEW_ID),
+        ):
+            client = create_client([claimant, *others])
+            self.move_client(client)
+            self.assertEqual(client.get_cluster_id(), expected_id)
+
+    def test_write_needs_no_thread(self) -> None:
+        client = create_client([self.start_node(PREDECESSOR)], write_timeout=TIMEOUT_SECONDS)
+        with mock.patch("shiftkv._failover.threading") as limited:
+            limited.Thread().start.side_effect = RuntimeError("can't start new thread")
+            self.assertEqual(client.put("key", "value"), 7)
+
+    def test_watch_outlasts_the_thread_limit(self) -> None:
+        requested, start_thread = threading.Event(), threading.Thread.start
+        client = create_client([self.start_node(lambda _: requested.set())])
+        # These are the batch of the first keys, that of the second, and its first stream.
+        failures = [True, False, True]
+
+        def start_unless_limited(thread: threading.Thread) -> None:
+            if failures and failures.pop(0):
+                raise RuntimeError("can't start new thread")
+            start_thread(thread)
+
+        with mock.patch.object(threading.Thread, "start", start_unless_limited), client.watch([]) as watch:
+            self.assertRaises(RuntimeError, watch.set_keys, ["a"])
+            watch.set_keys(["a"])
+            self.assertTrue(requested.wait(TIMEOUT_SECONDS))
+
+    def test_response_to_a_large_upload_may_outlast_the_socket_timeout(self) -> None:
+        bodies = []
+
+        def respond_slowly(exchange: Exchange) -> Response:
+            bodies.append(exchange.body)
+            time.sleep(1.2)
+            return PREDECESSOR(exchange)
+
+        self.enterContext(mock.patch("shiftkv._attempt.SOCKET_TIMEOUT_SECONDS", 1))
+        client = create_client([self.start_node(respond_slowly)], write_timeout=TIMEOUT_SECONDS)
+        self.assertEqual(client.put("key", bytes(LARGE_SIZE)), 7)
+        self.assertEqual(bodies[-1], bytes(LARGE_SIZE))
+
+
+class TransferScheduleTest(unittest.TestCase):
+    def run_read(self, get_rate: Callable[[int, int], float]) -> tuple[int, bool]:
+        """Return the number of attempts of a read in virtual time, and whether a download has ended.
+
+        `get_rate` takes the index of a download and the number of running ones, and returns bytes a second.
+        """
+        attempts, clock = [], mock.Mock(return_value=0.0)
+
+        def advance_time(timeout: float) -> None:
+            clock.return_value += timeout + 1e-6
+            running = [attempt for attempt in attempts if not attempt._is_cancelled]
+            for attempt in running:
+                attempt.transfer.record_piece(int(get_rate(attempts.index(attempt), len(running)) * timeout))
+                if attempt.transfer.is_complete():
+                    raise EOFError
+            raise queue.Empty
+
+        def start_download() -> None:
+            attempts.append(list(call._pending_attempts.values())[-1])
+            attempts[-1].transfer = Transfer(LARGE_SIZE, is_upload=False)
+
+        call = Call(create_client([f"http://127.0.0.1:1/{index}" for index in range(9)])._binding, Request("GET", "/"))
+        call._replies = mock.Mock(get=advance_time)
+        with (
+            mock.patch("time.monotonic", clock),
+            mock.patch.object(threading.Thread, "start", lambda _: start_download()),
+            self.assertRaises((EOFError, ShiftKVError)) as raised,
+        ):
+            call.wait_for_result(lambda _: None, 5)
+        return len(attempts), isinstance(raised.exception, EOFError)
+
+    def test_download_on_a_slow_link_gets_no_hedge(self) -> None:
+        self.assertEqual(self.run_read(lambda _, running_count: 300_000 / running_count), (1, True))
+
+    def test_download_from_a_slow_node_gets_a_hedge(self) -> None:
+        self.assertEqual(self.run_read(lambda index, _: 400_000 if index else 50_000), (2, True))
