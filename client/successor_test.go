@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 const successorID = "ffffffffffffffffffffffffffffffff"
@@ -168,5 +169,27 @@ func TestOneAddressMovesAClientWhoseClusterIsSilent(t *testing.T) {
 			return dropRequest
 		})
 		expectCluster(t, network.client, successorID)
+	})
+}
+
+func TestOneAddressCannotCaptureAClientDuringAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outageEnd := time.Now().Add(10 * time.Second)
+		network := startFakeNetwork(t, 5, func(request receivedRequest) behaviour {
+			switch {
+			case request.node == 0 || request.node >= 100:
+				return serveSuccessor
+			case request.receivedAt.Before(outageEnd):
+				return dropRequest
+			}
+			return servePredecessor
+		})
+		_, _ = network.client.Get(t.Context(), "key")
+		time.Sleep(time.Minute)
+		var violation error
+		if item, _ := network.client.Get(t.Context(), "key"); string(item.Value) == successorID {
+			violation = fmt.Errorf("the client reads from the false successor %s", item.Value)
+		}
+		knownbug.ExpectFailure(t, "bug-one-address-captures-client", violation)
 	})
 }
