@@ -351,7 +351,7 @@ func TestUpgrade_DivergenceIsFoundBetweenPrograms(t *testing.T) {
 func TestUpgrade_ResetAdoptsTheActiveFormat(t *testing.T) {
 	for _, keepsState := range []bool{false, true} {
 		config := newUpgradeConfig()
-		config.NodeCount, config.Programs = 16, nil
+		config.NodeCount, config.Programs = 16, slices.Repeat([]wire.Format{newFormat}, 16)
 		f := startFixture(t, config)
 		var lost []wire.NodeID
 		for len(lost) < 3 {
