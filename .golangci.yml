@@ -10,6 +10,7 @@ linters:
     - durationcheck
     - errorlint
     - fatcontext
+    - forbidigo
     - gocheckcompilerdirectives
     - makezero
     - nilnesserr
@@ -25,11 +26,19 @@ linters:
         - fmt.Fprint
         - fmt.Fprintf
         - fmt.Fprintln
+    forbidigo:
+      forbid:
+        - pattern: \.(GetUnverifiedTimestamp|GetLocalTimestamp|GetWallTime)$
+          msg: This may be one wrong clock. Use GetClusterTime, GetTimeBounds, GetRecordedTime or GetSlotTimestamp.
     nolintlint:
       require-explanation: true
       require-specific: true
   exclusions:
     generated: strict
+    rules:
+      # These implement a clock, combine the clocks of a majority, or measure a duration.
+      - linters: [forbidigo]
+        path: _test\.go|internal/sim/|internal/protocol/(clustertime/|lease/|core/clock_peers|tstore/(group|leader|raft_messages)\.go)
 
 formatters:
   enable:

@@ -88,6 +88,8 @@ type Client struct {
 	resolver *failover.Resolver
 	// importLimit, unless zero, limits the entries of an import request.
 	importLimit atomic.Int64
+	// restoreClock dates the imports of a restore.
+	restoreClock restoreClock
 	// scanLimit, unless zero, is the length of the next page of Scan.
 	scanLimit                atomic.Int64
 	importWindow, scanWindow importWindow

@@ -23,11 +23,15 @@ type RestoreState struct {
 	Version uint64
 }
 
-// GetRestoreState needs the role backup or admin.
+// GetRestoreState needs the role backup or admin. This client's later imports with a RestoreGeneration have write IDs
+// above the WriteIDFloor of a closed shard, also if the local clock is behind.
 func (client *Client) GetRestoreState(ctx context.Context, shard int) (RestoreState, error) {
 	document, err := client.sendGenerationRequest(ctx, http.MethodGet, url.Values{"shard": {strconv.Itoa(shard)}})
 	if err != nil {
 		return RestoreState{}, err
+	}
+	if document.IsRestoring {
+		client.restoreClock.recordFloor(document.WriteIDFloor.ToTime())
 	}
 	return RestoreState{
 		Generation: *document.Generation, IsRestoring: document.IsRestoring, IsReset: document.IsReset, WriteIDFloor: document.WriteIDFloor.ToTime(), Version: document.Version,
@@ -55,7 +59,11 @@ func (client *Client) StartGeneration(ctx context.Context, shard int, generation
 // StartRestore is StartGeneration, and also closes the shard: until FinishRestore, it serves only scans with
 // IsForRestore, and imports with this RestoreGeneration.
 func (client *Client) StartRestore(ctx context.Context, shard int, generation uint64) error {
-	return client.postGeneration(ctx, shard, generation, publicapi.RestoreStart)
+	if err := client.postGeneration(ctx, shard, generation, publicapi.RestoreStart); err != nil {
+		return err
+	}
+	_, err := client.GetRestoreState(ctx, shard) // The imports need the new write ID floor.
+	return err
 }
 
 // FinishRestore opens a shard whose last restore started in generation.

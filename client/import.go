@@ -186,6 +186,10 @@ func (batch *importBatch) sendShare(ctx context.Context, client *Client, share i
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(batch.options.RequestTimeout, defaultBulkTimeout)-batch.failedDuration)
 	defer cancel()
 	query, body := batch.encodeRequest(share.entryCount)
+	newWriteID := publicapi.NewWriteID
+	if batch.options.RestoreGeneration != 0 {
+		newWriteID = client.restoreClock.newWriteID
+	}
 	var attemptID string
 	var attemptStartedAt time.Time
 	var result publicapi.ImportResponse
@@ -202,7 +206,7 @@ func (batch *importBatch) sendShare(ctx context.Context, client *Client, share i
 			if previous != nil && previous.isUploadTooSlow(time.Since(attemptStartedAt)) && !client.importWindow.isLinkFast(share.size) && client.importWindow.reduceLimit(share) {
 				return nil, errWindowReduced
 			}
-			attemptID, attemptStartedAt = publicapi.NewWriteID().String(), time.Now()
+			attemptID, attemptStartedAt = newWriteID().String(), time.Now()
 			query.Set("id", attemptID)
 			query.Set("cancel", strings.Join(batch.cancelIDs, ","))
 			return &request{

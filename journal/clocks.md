@@ -45,6 +45,6 @@ A majority of wrong clocks still defines the time. In an 8-minute run with 34 fa
 import failed while every clock was 10 min behind. One `node remove`, started while every clock was 30 min ahead and overlapping a
 power loss, reached its timeout.
 
-Above 37 nodes the guarantee is about the sample. Before its first measurement, a node checks token expiry by its own clock.
+[A sample's result needs a confirmation](bug-minority-of-clocks-sets-time.md), and [a node without a measurement uses bounds](time-bounds.md).
 
 Verdicts have since stopped using the cluster time: see [Recorded cutoffs](recorded-cutoffs.md).

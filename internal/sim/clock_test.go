@@ -114,7 +114,12 @@ func TestNodeWithoutClusterTimeDoesNotTrustItsClock(t *testing.T) {
 	f.saveVia(2, f.NewPut(0, objectSize))
 	f.require(!f.getEntry(0).PlacedAt.ToTime().After(f.GetWallTime()), "the placement time is in the future")
 
+	// The readings before and after the step together bound the time, so only a new process lacks it.
 	f.StepClock(2, -2*time.Hour)
+	f.saveVia(2, f.NewPut(2, objectSize))
+	f.Crash(2)
+	f.Restart(2)
+	f.RunFor(20 * time.Second)
 	_, err = f.Attempt(2, f.NewPut(1, objectSize))
 	f.require(errors.Is(err, api.ErrUnavailable), "the write returned %v, expected an error that clients retry", err)
 	f.StepClock(2, time.Hour)

@@ -64,6 +64,13 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 	totals := backup.RestoreTotals{Generation: uint64(restore.Generation)}
 	// A checkpoint of an earlier reset lists keys that the new state lacks, so the action names the generation.
 	err = flags.runImport(command, cluster, sorter, fmt.Sprintf("restore in generation %d", restore.Generation), func(options bulk.ImportOptions) (_ bulk.ImportTotals, err error) {
+		// The imports need the write ID floor of the reset.
+		if err := cluster.RunRequest(ctx, func(ctx context.Context) error {
+			_, err := cluster.Client.GetRestoreState(ctx, int(shard))
+			return err
+		}); err != nil {
+			return totals.ImportTotals, err
+		}
 		salvage, err := backup.SalvageShard(ctx, cluster, int(shard), totals.Generation)
 		if err != nil {
 			return totals.ImportTotals, err

@@ -170,7 +170,10 @@ type NodeStatus struct {
 	// Time is the node's estimate of the cluster time, and ClockError how far its wall clock is ahead of that.
 	Time       wire.Timestamp
 	ClockError time.Duration
-	Formats    wire.Formats
+	// Time may be wrong unless HasApproximateTime, so a decision or a stored time uses TimeBounds.
+	TimeBounds         TimeBounds
+	HasApproximateTime bool
+	Formats            wire.Formats
 	// FormatMismatch, unless empty, says that the program of this node, or lately that of a peer, does not run the active format.
 	FormatMismatch string
 }

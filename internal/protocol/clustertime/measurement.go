@@ -40,7 +40,7 @@ func (t *Tracker) StartClockMeasurements(peers Peers) {
 }
 
 func (t *Tracker) measurePeriodically() {
-	t.measureSample(t.drawSample(), backgroundTimeout, func(bool, int) {
+	t.measureActiveNodes(backgroundTimeout, func(_, _ bool) {
 		finishedAt, delay := t.clock.Now(), measurementInterval/2+time.Duration(t.random.Int64N(int64(measurementInterval)+1))
 		var measureIfDue func()
 		measureIfDue = func() {
@@ -57,55 +57,107 @@ func (t *Tracker) measurePeriodically() {
 }
 
 // MeasureClusterTime implements api.Operations, after StartClockMeasurements. Only if most nodes do not answer, it falls back
-// to the system shard's members, so that lost nodes can still be removed. Most of those members may be a minority with wrong clocks.
+// to the system shard's members, so that lost nodes can still be removed. Most of those members may be a minority with
+// wrong clocks, so they can give this node its first time, but cannot move it.
 func (t *Tracker) MeasureClusterTime(done func(wire.Timestamp, error)) {
-	finish := func(isMeasured bool, _ int) {
+	finish := func(isMeasured bool) {
 		if isMeasured {
-			done(t.GetTimestamp(), nil)
+			done(t.GetUnverifiedTimestamp(), nil)
 		} else {
 			done(0, api.ErrNoClusterTime)
 		}
 	}
-	sample := t.drawSample()
-	t.measureSample(sample, requestedTimeout, func(isMeasured bool, replyCount int) {
-		if replyCount >= placement.GetMajority(len(sample)) {
-			finish(isMeasured, replyCount)
+	t.measureActiveNodes(requestedTimeout, func(isMeasured, hasMajorityReplied bool) {
+		if hasMajorityReplied {
+			finish(isMeasured)
+			return
+		}
+		members := t.peers.GetSystemMembers()
+		s := &sample{nodes: members, quorum: placement.GetMajority(len(members))}
+		t.readSample(s, requestedTimeout, func(origin wire.Timestamp, hasResult bool) {
+			if hasResult && !t.isMeasured {
+				t.setOrigin(origin, s)
+			}
+			finish(hasResult && isWithin(origin, t.origin, maxSpread))
+		})
+	})
+}
+
+// RequireApproximateTime returns a time within maxApproximateError of the cluster time. It measures only if this node has none.
+func (t *Tracker) RequireApproximateTime(done func(wire.Timestamp, error)) {
+	finish := func(wire.Timestamp, error) {
+		if t.HasApproximateTime() {
+			done(t.GetUnverifiedTimestamp(), nil)
 		} else {
-			t.measureSample(t.peers.GetSystemMembers(), requestedTimeout, finish)
+			done(0, api.ErrNoClusterTime)
+		}
+	}
+	if t.HasApproximateTime() {
+		finish(0, nil)
+	} else {
+		t.MeasureClusterTime(finish)
+	}
+}
+
+// measureActiveNodes asks at most sampleSize nodes. A minority of all nodes can be a majority of those, so their result
+// can only follow the drift from the last confirmed one. A first result and a step need confirmTime.
+func (t *Tracker) measureActiveNodes(timeout time.Duration, done func(isMeasured, hasMajorityReplied bool)) {
+	nodes := slices.Clone(t.peers.GetActiveNodes())
+	s := &sample{nodes: nodes[:min(len(nodes), sampleSize)], isConclusive: len(nodes) <= sampleSize}
+	if s.quorum = placement.GetMajority(len(s.nodes)); !s.isConclusive {
+		t.random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	}
+	t.readSample(s, timeout, func(origin wire.Timestamp, hasResult bool) {
+		if hasResult && s.isConclusive {
+			t.confirmedOrigin = origin
+		}
+		switch {
+		case hasResult && isWithin(origin, t.confirmedOrigin, maxClockError):
+			t.setOrigin(origin, s)
+			done(true, true)
+		case hasResult || !s.isConclusive && !t.isMeasured && s.hasMajorityReplied():
+			t.confirmTime(nodes, func(isMeasured bool) { done(isMeasured, true) })
+		default:
+			done(false, s.hasMajorityReplied())
 		}
 	})
 }
 
-func (t *Tracker) drawSample() []wire.NodeID {
-	nodes := slices.Clone(t.peers.GetActiveNodes())
-	if len(nodes) <= sampleSize {
-		return nodes
-	}
-	t.random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
-	return nodes[:sampleSize]
+func isWithin(first, second wire.Timestamp, distance time.Duration) bool {
+	return first.ToTime().Sub(second.ToTime()).Abs() <= distance
 }
 
-// measureSample sets the cluster time, if the wall clocks of nodes determine it before the timeout.
-func (t *Tracker) measureSample(nodes []wire.NodeID, timeout time.Duration, done func(isMeasured bool, replyCount int)) {
-	var origins []wire.Timestamp
-	var readings []interval
-	t.peers.ReadClocks(nodes, timeout, func(wallTime wire.Timestamp, readAt, roundTrip time.Duration) bool {
-		origins = append(origins, wallTime.Add(-readAt))
-		readings = append(readings, getPossibleOrigins(wallTime.Add(-readAt), roundTrip))
-		bounds, exists := findMajorityBounds(origins, len(nodes))
-		t.originLowerBound = max(t.originLowerBound, bounds.lower)
-		switch {
-		case !exists:
-		case bounds.isNarrow():
-			t.setOrigin(bounds.getMidpoint())
-			t.alignSlots(readings)
-			done(true, len(origins))
+// sample holds the replies of nodes.
+type sample struct {
+	nodes  []wire.NodeID
+	quorum int
+	// isConclusive means that each quorum of nodes represents a majority of all active nodes.
+	isConclusive bool
+	// origins has the origin of each reply, and readings the range that its round trip allows.
+	origins  []wire.Timestamp
+	readings []interval
+}
+
+func (s *sample) hasMajorityReplied() bool {
+	return len(s.origins) >= placement.GetMajority(len(s.nodes))
+}
+
+// readSample returns the origin that the wall clocks of s determine before the timeout.
+func (t *Tracker) readSample(s *sample, timeout time.Duration, done func(origin wire.Timestamp, hasResult bool)) {
+	t.peers.ReadClocks(s.nodes, timeout, func(wallTime wire.Timestamp, readAt, roundTrip time.Duration) bool {
+		origin := wallTime.Add(-readAt)
+		position, _ := slices.BinarySearch(s.origins, origin)
+		s.origins, s.readings = slices.Insert(s.origins, position, origin), append(s.readings, getPossibleOrigins(origin, roundTrip))
+		bounds, exists := findQuorumBounds(s.origins, s.quorum)
+		if exists && s.isConclusive {
+			t.narrowOriginBounds(bounds)
+		}
+		if exists && bounds.isNarrow() {
+			done(bounds.getMidpoint(), true)
 			return true
-		case t.isWallClockNear(bounds):
-			t.approximateOrigin = bounds
 		}
 		return false
-	}, func() { done(false, len(origins)) })
+	}, func() { done(0, false) })
 }
 
 // interval is a closed range of times.
@@ -115,14 +167,11 @@ func (i interval) isNarrow() bool { return i.upper <= i.lower.Add(maxSpread) }
 
 func (i interval) getMidpoint() wire.Timestamp { return i.lower + (i.upper-i.lower)/2 }
 
-// findMajorityBounds sorts the clocks of those among nodeCount nodes that replied. Every majority includes a
-// correct clock, so the true time is at least the latest time that a majority has reached, and at most the earliest
-// that a majority has not passed.
-func findMajorityBounds(clocks []wire.Timestamp, nodeCount int) (_ interval, exists bool) {
-	majority := placement.GetMajority(nodeCount)
-	if len(clocks) < majority {
+// findQuorumBounds takes the ascending clocks of the nodes that replied. Every quorum includes a correct clock, so the
+// true time is at least the latest time that a quorum has reached, and at most the earliest that a quorum has not passed.
+func findQuorumBounds(clocks []wire.Timestamp, quorum int) (_ interval, exists bool) {
+	if len(clocks) < quorum {
 		return interval{}, false
 	}
-	slices.Sort(clocks)
-	return interval{lower: clocks[len(clocks)-majority], upper: clocks[majority-1]}, true
+	return interval{lower: clocks[len(clocks)-quorum], upper: clocks[quorum-1]}, true
 }

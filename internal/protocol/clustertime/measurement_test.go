@@ -2,6 +2,7 @@ package clustertime
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -22,7 +23,8 @@ func TestMinorityCannotMoveMajorityTime(t *testing.T) {
 		for range correctCount {
 			clocks = append(clocks, trueTime)
 		}
-		bounds, exists := findMajorityBounds(clocks, nodeCount)
+		slices.Sort(clocks)
+		bounds, exists := findQuorumBounds(clocks, nodeCount/2+1)
 		result, exists := bounds.getMidpoint(), exists && bounds.isNarrow()
 		if exists && result.ToTime().Sub(trueTime.ToTime()).Abs() > maxSpread/2 || !exists && correctCount > nodeCount/2 {
 			t.Fatalf("the measurement is %d and %t, expected %d", result, exists, trueTime)

@@ -7,10 +7,12 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// GetSlotTimestamp returns the time by which nodes choose the same member or relay for a short slot. Each 100 ms by which
-// they disagreed would add the barriers of a further member. So it is GetTimestamp, moved toward the median clock as far as
-// the last measurement proves necessary. A minority can move it by a second, which costs only batching.
-func (t *Tracker) GetSlotTimestamp() wire.Timestamp { return t.GetTimestamp().Add(t.slotCorrection) }
+// GetSlotTimestamp returns the Unix milliseconds by which nodes choose the same member or relay for a short slot. Each 100 ms by
+// which they disagreed would add the barriers of a further member. So it is GetUnverifiedTimestamp, moved toward the median clock
+// as far as the last measurement proves necessary. A wrong value must cost only efficiency, so it is no wire.Timestamp.
+func (t *Tracker) GetSlotTimestamp() uint64 {
+	return uint64(t.GetUnverifiedTimestamp().Add(t.slotCorrection))
+}
 
 // alignSlots takes the origins that each reading of a successful measurement allows.
 func (t *Tracker) alignSlots(readings []interval) {
@@ -20,7 +22,7 @@ func (t *Tracker) alignSlots(readings []interval) {
 	}
 	slices.Sort(lowers)
 	slices.Sort(uppers)
-	origin := t.GetTimestamp().Add(-t.clock.Now())
+	origin := t.GetUnverifiedTimestamp().Add(-t.clock.Now())
 	t.slotCorrection = min(max(origin, lowers[(len(lowers)-1)/2]), uppers[len(uppers)/2]).ToTime().Sub(origin.ToTime())
 }
 

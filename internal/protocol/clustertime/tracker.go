@@ -1,5 +1,8 @@
 // Package clustertime gives each node the cluster time: the time of a majority of the nodes' wall clocks, which a
 // minority of wrong clocks cannot move. A majority can move it in either direction, so it must never order two events.
+//
+// A node may not know that time, so no accessor hides the case. Code that decides by the time uses GetClusterTime or
+// GetTimeBounds, code that stores it GetRecordedTime, and code that takes turns GetSlotTimestamp.
 package clustertime
 
 import (
@@ -8,6 +11,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -32,10 +36,13 @@ type Tracker struct {
 	isMeasured bool
 	// origin is the result of the last measurement, and leastOrigin the least result of any.
 	origin, leastOrigin wire.Timestamp
-	// approximateOrigin is the last result that was too wide for a measurement, but confirmed the wall clock.
-	approximateOrigin interval
-	// originLowerBound is the greatest lower bound of any sample, also of one that was too wide for a measurement.
-	originLowerBound wire.Timestamp
+	// confirmedOrigin is the last result of a conclusive sample.
+	confirmedOrigin wire.Timestamp
+	// originBounds is the range that the conclusive samples allow, also those too wide for a measurement. It starts as zero.
+	originBounds interval
+	// confirmationWaiters is empty unless a confirmation is running. None starts before nextConfirmationAt.
+	confirmationWaiters []func(isMeasured bool)
+	nextConfirmationAt  time.Duration
 	// slotCorrection is that of GetSlotTimestamp.
 	slotCorrection time.Duration
 	// hasLoggedClockError is set from the warning about a wrong wall clock until the clock is correct.
@@ -50,48 +57,67 @@ func NewTracker(environment env.Env) *Tracker {
 // HasClusterTime reports whether this process has measured the cluster time.
 func (t *Tracker) HasClusterTime() bool { return t.isMeasured }
 
-// HasApproximateTime reports whether GetTimestamp is within maxApproximateError of the cluster time.
+// HasApproximateTime reports whether GetUnverifiedTimestamp is within maxApproximateError of the cluster time.
 func (t *Tracker) HasApproximateTime() bool {
-	return t.isMeasured || t.approximateOrigin != interval{} && t.isWallClockNear(t.approximateOrigin)
-}
-
-func (t *Tracker) isWallClockNear(origins interval) bool {
-	origin := t.GetLocalTimestamp().Add(-t.clock.Now())
-	return origin <= origins.lower.Add(maxApproximateError) && origins.upper <= origin.Add(maxApproximateError)
+	bounds, now := t.GetTimeBounds(), t.GetUnverifiedTimestamp()
+	return isWithin(now, bounds.Lower, maxApproximateError) && isWithin(now, bounds.Upper, maxApproximateError)
 }
 
 // GetLocalTimestamp returns this node's wall clock. Use it only as one input to a majority of clocks.
 func (t *Tracker) GetLocalTimestamp() wire.Timestamp { return wire.NewTimestamp(t.clock.GetWallTime()) }
 
-// GetTimestamp returns the cluster time, or the wall clock while HasClusterTime is false.
-func (t *Tracker) GetTimestamp() wire.Timestamp {
+// GetUnverifiedTimestamp returns the cluster time, or else the wall clock, limited to GetTimeBounds. Any error is then
+// possible, so the linter requires each caller to say why that is harmless.
+func (t *Tracker) GetUnverifiedTimestamp() wire.Timestamp {
 	local := t.GetLocalTimestamp()
+	if !t.isMeasured {
+		bounds := t.GetTimeBounds()
+		return min(max(local, bounds.Lower), bounds.Upper)
+	}
 	if t.exceedsClockError(local) {
 		return t.origin.Add(t.clock.Now())
 	}
 	return local
 }
 
-// GetEarliestTimestamp is GetTimestamp without the lead that the wall clock may have over the measured cluster time.
-func (t *Tracker) GetEarliestTimestamp() wire.Timestamp {
+// GetClusterTime returns the cluster time, or zero and false if this process has not measured it.
+func (t *Tracker) GetClusterTime() (_ wire.Timestamp, isMeasured bool) {
 	if !t.isMeasured {
-		return t.GetTimestamp()
+		return 0, false
 	}
-	return min(t.GetTimestamp(), t.origin.Add(t.clock.Now()))
+	return t.GetUnverifiedTimestamp(), true
 }
 
-// SubtractClockError returns the earliest cluster time at which GetTimestamp of another node can have returned timestamp.
+// GetTimeBounds returns the cluster time as both bounds, or else the range that a majority of the clocks allows.
+func (t *Tracker) GetTimeBounds() api.TimeBounds {
+	if now, isMeasured := t.GetClusterTime(); isMeasured {
+		return api.TimeBounds{Lower: now, Upper: now}
+	}
+	if t.originBounds == (interval{}) {
+		return api.UnknownTime
+	}
+	return api.TimeBounds{Lower: t.originBounds.lower.Add(t.clock.Now()), Upper: t.originBounds.upper.Add(t.clock.Now())}
+}
+
+// GetRecordedTime returns the time to store with an event. Without an approximate time that is the lower bound, so that
+// no minority dates an event in the future. Only a node to which no majority has ever replied returns its wall clock.
+func (t *Tracker) GetRecordedTime() wire.Timestamp {
+	if t.HasApproximateTime() {
+		return t.GetUnverifiedTimestamp()
+	}
+	return cmp.Or(t.GetTimeBounds().Lower, t.GetLocalTimestamp())
+}
+
+// GetEarliestTimestamp is GetClusterTime without the lead that the wall clock may have over the measured cluster time.
+// It returns zero while HasClusterTime is false.
+func (t *Tracker) GetEarliestTimestamp() wire.Timestamp {
+	now, _ := t.GetClusterTime()
+	return min(now, t.origin.Add(t.clock.Now()))
+}
+
+// SubtractClockError returns the earliest cluster time at which GetClusterTime of another node can have returned timestamp.
 func SubtractClockError(timestamp wire.Timestamp) wire.Timestamp {
 	return timestamp.Add(-maxClockError)
-}
-
-// GetTimeLowerBound returns the cluster time. While HasClusterTime is false, it returns a time that a majority of
-// the clocks has reached, or one that precedes every real time if no majority has answered.
-func (t *Tracker) GetTimeLowerBound() wire.Timestamp {
-	if t.isMeasured {
-		return t.GetTimestamp()
-	}
-	return t.originLowerBound.Add(t.clock.Now())
 }
 
 // GetSteadyTimestamp returns the cluster time without the forward steps that this process has measured.
@@ -100,16 +126,16 @@ func (t *Tracker) GetSteadyTimestamp() wire.Timestamp { return t.leastOrigin.Add
 
 // HasPassed reports whether the cluster time is known to be after timestamp.
 func (t *Tracker) HasPassed(timestamp wire.Timestamp) bool {
-	return t.isMeasured && timestamp < t.GetTimestamp()
+	return timestamp < t.GetTimeBounds().Lower
 }
 
 // GetPlacementTime returns the time to record for a placement that is drawn now, and after the time notBefore.
 // A time that is too late would delay the placement's relocation, so an unverified wall clock cannot raise it.
 func (t *Tracker) GetPlacementTime(notBefore wire.Timestamp) wire.Timestamp {
-	if !t.isMeasured {
-		return min(notBefore, t.GetLocalTimestamp())
+	if now, isMeasured := t.GetClusterTime(); isMeasured {
+		return now
 	}
-	return t.GetTimestamp()
+	return min(notBefore, t.GetLocalTimestamp())
 }
 
 // GetClockError returns how far the wall clock is ahead of the cluster time, or zero while HasClusterTime is false.
@@ -126,8 +152,18 @@ func (t *Tracker) computeClockError(local wire.Timestamp) time.Duration {
 	return local.ToTime().Sub(t.origin.Add(t.clock.Now()).ToTime())
 }
 
-func (t *Tracker) setOrigin(origin wire.Timestamp) {
+// narrowOriginBounds intersects the ranges of the samples. One that contradicts the earlier ones follows a step of the clocks.
+func (t *Tracker) narrowOriginBounds(bounds interval) {
+	if both := (interval{max(bounds.lower, t.originBounds.lower), min(bounds.upper, t.originBounds.upper)}); both.lower <= both.upper {
+		bounds = both
+	}
+	t.originBounds = bounds
+}
+
+// setOrigin adopts the result of s.
+func (t *Tracker) setOrigin(origin wire.Timestamp, s *sample) {
 	t.isMeasured, t.origin, t.leastOrigin = true, origin, min(origin, cmp.Or(t.leastOrigin, origin))
+	t.alignSlots(s.readings)
 	clockError := t.GetClockError()
 	isSkewed := clockError.Abs() > wire.MaxClockSkew
 	if isSkewed && !t.hasLoggedClockError {

@@ -84,7 +84,7 @@ func TestSlotsFollowTheMedianClockBeyondTheErrorOfItsReading(t *testing.T) {
 		0: 0, 7 * millisecond: 7 * millisecond, 300 * millisecond: 10 * millisecond, -40 * millisecond: -10 * millisecond,
 	} {
 		tracker, _ := startTracker(ownOffset, 0, 0, 0, 0)
-		if actual := tracker.GetSlotTimestamp(); actual != testTime.Add(expected) || tracker.GetTimestamp() != testTime.Add(ownOffset) {
+		if actual := wire.Timestamp(tracker.GetSlotTimestamp()); actual != testTime.Add(expected) || tracker.GetUnverifiedTimestamp() != testTime.Add(ownOffset) {
 			t.Errorf("with a clock offset of %v, the slot time has the offset %v, expected %v", ownOffset, actual.ToTime().Sub(testTime.ToTime()), expected)
 		}
 	}

@@ -55,7 +55,7 @@ func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Ver
 		// The audit log is bounded, and a revocation needs its entry even if an earlier release has filled the catalog.
 		change.SizeLimit = directory.CreationSizeLimit
 	}
-	binary.BigEndian.PutUint64(change.ID[:], uint64(c.endpoint.GetTimestamp())<<16)
+	binary.BigEndian.PutUint64(change.ID[:], uint64(c.endpoint.GetUnverifiedTimestamp())<<16) //nolint:forbidigo // A revocation must not wait for the time, and a wrong ID at most expires.
 	binary.BigEndian.PutUint64(change.ID[8:], c.endpoint.Random.Uint64())
 	c.groups.Propose(wire.SystemShard, wire.ClassMaintenance, wire.Command{Body: change}, c.getDeadline(bulkTimeout), func(result wire.Result, err error) {
 		if err == nil {

@@ -17,7 +17,7 @@ const maxCurrentIDAge = 3 * time.Minute
 func (c *Coordinator) drawWriteID() (id wire.WriteID) {
 	binary.BigEndian.PutUint64(id[:], c.endpoint.Random.Uint64())
 	binary.BigEndian.PutUint64(id[8:], c.endpoint.Random.Uint64())
-	return id.WithTimestamp(c.endpoint.GetTimestamp())
+	return id.WithTimestamp(c.endpoint.GetRecordedTime())
 }
 
 // setIdentity sets the same ID and fingerprint for each proposal of w, so that the shard recognizes a duplicate.
@@ -61,27 +61,31 @@ func (w *write) computeFingerprint() uint64 {
 	return w.request.ComputeFingerprint()
 }
 
-// CheckWriteIDs refuses an ID that is too far ahead of the cluster time. Until this node has measured that
-// time, its own clock may be the wrong one, so the error lets the client try another node.
+// CheckWriteIDs refuses an ID that may be too far ahead of the cluster time. If this node cannot tell, the error
+// lets the client try another node.
 func (c *Coordinator) CheckWriteIDs(ids ...wire.WriteID) error {
-	limit := c.endpoint.GetTimestamp().Add(wire.MaxWriteIDLead)
+	bounds := c.endpoint.GetTimeBounds()
+	hasIDAheadOf := func(now wire.Timestamp) bool {
+		return slices.ContainsFunc(ids, func(id wire.WriteID) bool { return id.GetTimestamp() > now.Add(wire.MaxWriteIDLead) })
+	}
 	switch {
-	case !slices.ContainsFunc(ids, func(id wire.WriteID) bool { return id.GetTimestamp() > limit }):
+	case !hasIDAheadOf(bounds.Lower):
 		return nil
-	case c.endpoint.HasClusterTime():
+	case hasIDAheadOf(bounds.Upper):
 		return api.ErrWriteIDInFuture
 	default:
 		return api.ErrNoClusterTime
 	}
 }
 
+// isIDOld holds unless id is certainly current, because a late result only lasts longer.
 func (c *Coordinator) isIDOld(id wire.WriteID) bool {
-	return id.GetTimestamp().Add(maxCurrentIDAge) < c.endpoint.GetTimestamp()
+	return id.GetTimestamp().Add(maxCurrentIDAge) < c.endpoint.GetTimeBounds().Upper
 }
 
 // computeRetentionEnd returns wire.Write.RetainedUntil for id. Only a lagging write ID floor admits an ID that needs one.
 func (c *Coordinator) computeRetentionEnd(id wire.WriteID) wire.Timestamp {
-	if now := c.endpoint.GetTimestamp(); id.GetTimestamp().Add(index.DefaultResultRetention+maxCurrentIDAge) < now {
+	if now := c.endpoint.GetRecordedTime(); id.GetTimestamp().Add(index.DefaultResultRetention+maxCurrentIDAge) < now {
 		return now.Add(index.DefaultResultRetention - maxCurrentIDAge)
 	}
 	return 0

@@ -57,7 +57,7 @@ func (c *Coordinator) getRelayDeadline() time.Duration {
 // if that is in tried.
 func (c *Coordinator) selectWriteRelay(shard wire.ShardID, key string, tried []wire.NodeID) wire.NodeID {
 	input := binary.BigEndian.AppendUint64([]byte(key), uint64(c.directory.GetDescriptor(shard).Group.ID))
-	input = binary.BigEndian.AppendUint64(input, uint64(c.endpoint.GetSlotTimestamp())/uint64(writeSlotDuration.Milliseconds()))
+	input = binary.BigEndian.AppendUint64(input, c.endpoint.GetSlotTimestamp()/uint64(writeSlotDuration.Milliseconds()))
 	members := c.directory.GetMembers(shard)
 	relays := c.endpoint.OrderCandidates(members, int(uint64(wire.HashKey(string(input)))%uint64(len(members))))
 	if slices.Contains(tried, relays[0]) {

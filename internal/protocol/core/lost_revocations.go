@@ -17,14 +17,17 @@ const (
 func (n *Node) repeatLostRevocations(revocations directory.Revocations) {
 	catalog := n.directory.Catalog
 	n.endpoint.Clock.RunAfter(n.endpoint.DrawDuration(revocationDelayPerNode*time.Duration(1+len(catalog.Roster.Nodes))), func() {
-		update := catalog.PlanLostRevocations(revocations)
-		if len(update.DeleteTokens) == 0 {
-			return
-		}
-		n.UpdateCatalog(update, func(_ wire.Version, err error) {
-			if err != nil {
+		// Without the cluster time, the plan may spare administrators that a later one revokes.
+		update, isFinal := catalog.PlanLostRevocations(revocations), n.endpoint.HasClusterTime() || len(revocations) == 0
+		finish := func(_ wire.Version, err error) {
+			if err != nil || !isFinal {
 				n.endpoint.Clock.RunAfter(revocationRetryDelay, func() { n.repeatLostRevocations(revocations) })
 			}
-		})
+		}
+		if len(update.DeleteTokens) == 0 {
+			finish(0, nil)
+		} else {
+			n.UpdateCatalog(update, finish)
+		}
 	})
 }

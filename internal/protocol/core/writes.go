@@ -20,7 +20,8 @@ func (n *Node) Write(request api.WriteRequest, done func(api.WriteResult, error)
 		case err != nil:
 			startWrite(err)
 		case request.ID == wire.WriteID{}:
-			n.requireApproximateTime(startWrite)
+			// A shard finds the copies of such a request by the times of their derived IDs, so with a wrong clock it could apply each.
+			n.endpoint.RequireApproximateTime(func(_ wire.Timestamp, err error) { startWrite(err) })
 		default:
 			n.writeGuard.RecordWriteIDLead([]wire.WriteID{request.ID}, startWrite)
 		}
@@ -34,22 +35,6 @@ func (n *Node) Resolve(request api.ResolveRequest, done func(api.WriteResult, er
 			done(api.WriteResult{Outcome: api.OutcomeUnknown}, err)
 		} else {
 			n.Coordinator.Resolve(request, done)
-		}
-	})
-}
-
-// requireApproximateTime succeeds once a majority of the clocks has confirmed this node's time approximately. A shard
-// finds the copies of a request without an ID by the times of their derived IDs, so with a wrong clock it could apply each.
-func (n *Node) requireApproximateTime(done func(error)) {
-	if n.endpoint.HasApproximateTime() {
-		done(nil)
-		return
-	}
-	n.MeasureClusterTime(func(wire.Timestamp, error) {
-		if n.endpoint.HasApproximateTime() {
-			done(nil)
-		} else {
-			done(api.ErrNoClusterTime)
 		}
 	})
 }

@@ -196,14 +196,15 @@ func decodeRecord(record wire.Record, value wire.Value) bool {
 // Authorize returns the token with the given hash, if it has not expired and has one of roles.
 func (c *Catalog) Authorize(hash wire.Digest, roles wire.Roles) (token wire.Token, err error) {
 	record, _ := c.records.Get(catalogtable.GetTokenKey(hash))
-	if !decodeRecord(record, &token) || token.ExpiresAt != 0 && token.ExpiresAt <= c.endpoint.GetTimestamp() {
+	bounds := c.endpoint.GetTimeBounds()
+	if !decodeRecord(record, &token) || token.ExpiresAt != 0 && token.ExpiresAt <= bounds.Lower {
 		return wire.Token{}, api.ErrUnauthenticated
 	}
 	if token.Roles&roles == 0 {
 		return wire.Token{}, api.ErrForbidden
 	}
-	if token.ExpiresAt != 0 && !c.endpoint.HasClusterTime() {
-		return wire.Token{}, &api.UnverifiedExpiryError{Token: token} // This node's own clock may be behind.
+	if token.ExpiresAt != 0 && token.ExpiresAt <= bounds.Upper {
+		return wire.Token{}, &api.UnverifiedExpiryError{Token: token}
 	}
 	return token, nil
 }

@@ -172,7 +172,7 @@ func (d *Directory) Announce(shard wire.ShardID, nodes ...wire.NodeID) {
 // GetPlacementBounds returns the range from the creation of the cluster to the present.
 func (d *Directory) GetPlacementBounds() wire.PlacementBounds {
 	// The creation time may come from a wrong clock too. Timestamp zero would mean that nothing is placed.
-	bounds := wire.PlacementBounds{Earliest: 1, Latest: d.endpoint.GetTimestamp().Add(wire.MaxClockSkew)}
+	bounds := wire.PlacementBounds{Earliest: 1, Latest: d.endpoint.GetUnverifiedTimestamp().Add(wire.MaxClockSkew)} //nolint:forbidigo // Epochs prove a relocation, and these times only order it.
 	bounds.Earliest = bounds.Correct(d.createdAt)
 	return bounds
 }

@@ -31,9 +31,10 @@ func (c *Catalog) listRevocations() Revocations {
 
 // PlanLostRevocations returns the update that repeats those of revocations whose tokens this catalog has. If the catalog
 // has lost the last administrator's replacement too, the update spares the administrators, or nobody could operate the cluster.
+// A replacement that may have expired does not count.
 func (c *Catalog) PlanLostRevocations(revocations Revocations) api.CatalogUpdate {
 	isAdministrator := func(token wire.Token) bool {
-		return token.Roles&wire.RoleAdmin != 0 && token.Prefix == "" && (token.ExpiresAt == 0 || token.ExpiresAt > c.endpoint.GetTimestamp())
+		return token.Roles&wire.RoleAdmin != 0 && token.Prefix == "" && (token.ExpiresAt == 0 || token.ExpiresAt > c.endpoint.GetTimeBounds().Upper)
 	}
 	var revoked []wire.Token
 	hasOtherAdministrator := false

@@ -81,12 +81,12 @@ func (k *keeper) schedule(state *index.State, isLeader bool) {
 
 // findExpiredChanges returns the wire.FeedUpdate.ExpiredSequence of the present, and whether it needs an update of its own.
 func (k *keeper) findExpiredChanges(log *index.ChangeLog) (expiredSequence uint64, isOverdue bool) {
-	now, retention := k.endpoint.GetTimestamp(), k.directory.Catalog.Settings.GetFeedRetention()
+	retention := k.directory.Catalog.Settings.GetFeedRetention()
 	if k.objects.IsSpaceShort() {
 		retention = min(retention, shortageRetention)
 	}
 	// One wrong clock must not expire the feed.
-	isExpired := k.endpoint.HasClusterTime()
+	now, isExpired := k.endpoint.GetClusterTime()
 	log.AscendTimes(func(sequence uint64, changedAt wire.Timestamp) bool {
 		if isExpired = isExpired && changedAt.IsOutsideRetention(now, retention); isExpired {
 			expiredSequence, isOverdue = sequence, isOverdue || changedAt.IsOutsideRetention(now, retention+retention/expirySlackDivisor)
@@ -104,7 +104,7 @@ func (k *keeper) hasTurn(state *index.State, isLeader bool) bool {
 		return isLeader
 	}
 	// The offset keeps the shards' segments from coinciding.
-	now := uint64(k.endpoint.GetTimestamp()) + uint64(k.directory.GetDescriptor(state.Shard).Group.ID>>1)
+	now := k.endpoint.GetSlotTimestamp() + uint64(k.directory.GetDescriptor(state.Shard).Group.ID>>1)
 	turn, elapsed := now/uint64(turnDuration.Milliseconds()), now%uint64(turnDuration.Milliseconds())
 	return members[turn%uint64(len(members))] == k.endpoint.Self && elapsed < uint64((turnDuration-turnMargin).Milliseconds())
 }

@@ -129,9 +129,7 @@ func (r *shardRead) requestChanges(mayCommit bool) {
 		r.fail(api.ErrUnknownShard)
 		return
 	}
-	if r.endpoint.HasClusterTime() {
-		r.requestedAt = r.endpoint.GetEarliestTimestamp()
-	}
+	r.requestedAt = r.endpoint.GetEarliestTimestamp()
 	r.advanceScan(r.cursor.NextKey)
 	r.groups.CallMember(groupclient.MemberCall{
 		Shard: r.start.Shard, Class: wire.ClassMaintenance, Deadline: min(r.endpoint.Clock.Now()+memberTimeout, r.deadline),

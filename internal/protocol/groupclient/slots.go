@@ -22,7 +22,7 @@ const (
 )
 
 func (c *Client) getSlot() uint64 {
-	return uint64(c.endpoint.GetSlotTimestamp()) / uint64(SlotDuration.Milliseconds())
+	return c.endpoint.GetSlotTimestamp() / uint64(SlotDuration.Milliseconds())
 }
 
 // moveNearFirst moves the members that serve the slots of this node's site to the front, and returns their count.

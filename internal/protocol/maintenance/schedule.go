@@ -113,7 +113,7 @@ func (m *Maintainer) dropScheduleLater(shard wire.ShardID, s *schedule) {
 
 func (m *Maintainer) getRecentBudget(s *schedule, state *index.State) int {
 	if now := m.endpoint.Clock.Now(); now >= s.nextBudgetAt {
-		s.recentBudget, s.nextBudgetAt = state.GetRecentBudget(m.endpoint.GetTimestamp()), now+budgetInterval
+		s.recentBudget, s.nextBudgetAt = state.GetRecentBudget(m.endpoint.GetUnverifiedTimestamp()), now+budgetInterval //nolint:forbidigo // It only sizes a flush.
 	}
 	return cmp.Or(m.config.RecentBudget, s.recentBudget)
 }
@@ -174,7 +174,7 @@ func (m *Maintainer) scheduleFlushes(s *schedule, state *index.State) {
 
 // getAge returns the age of a range's oldest placement.
 func (m *Maintainer) getAge(summary index.Range) time.Duration {
-	return time.Duration(int64(m.endpoint.GetTimestamp()-summary.OldestPlacedAt)) * time.Millisecond
+	return time.Duration(int64(m.endpoint.GetUnverifiedTimestamp()-summary.OldestPlacedAt)) * time.Millisecond //nolint:forbidigo // It only paces the scan.
 }
 
 // takeScanTurn reports whether the periodic scan relocates a range now, and if so spends its credit. With

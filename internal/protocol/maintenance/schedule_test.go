@@ -87,7 +87,7 @@ func TestScanNeedsCreditUnlessARangeIsAboutToOutlastThePeriod(t *testing.T) {
 		isRelocated bool
 	}{{testPeriod / 5, 1, false}, {testPeriod / 2, 1, true}, {testPeriod / 2, 0.9, false}, {testPeriod * 9 / 10, 0, true}} {
 		s := &schedule{scanCredit: test.credit}
-		if actual := m.takeScanTurn(s, index.Range{OldestPlacedAt: m.endpoint.GetTimestamp().Add(-test.age)}, true); actual != test.isRelocated || actual && s.scanCredit != 0 {
+		if actual := m.takeScanTurn(s, index.Range{OldestPlacedAt: m.endpoint.GetRecordedTime().Add(-test.age)}, true); actual != test.isRelocated || actual && s.scanCredit != 0 {
 			t.Errorf("%+v: got %t with the credit %v", test, actual, s.scanCredit)
 		}
 	}

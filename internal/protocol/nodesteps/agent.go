@@ -7,6 +7,7 @@ package nodesteps
 
 import (
 	"encoding/hex"
+	"errors"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 	requestTimeout      = 10 * time.Second
 	warningInterval     = time.Minute
 )
+
+var errNoCollector = errors.New("no member of the system shard has committed the step: they need a majority, and for a join clocks within 2 minutes of each other")
 
 // Coordinator is the part of coordinator.Coordinator that this package uses.
 type Coordinator interface {
@@ -158,7 +161,10 @@ func (a *Agent) performStep(catalog api.Catalog, self wire.Node) {
 func (a *Agent) sendToCollector(request *wire.NodeStepRequest, done func(isCommitted bool)) {
 	collectors := a.endpoint.OrderSharedCandidates(a.directory.GetMembers(wire.SystemShard), 0)
 	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: collectorHedgeDelay, Deadline: a.endpoint.Clock.Now() + requestTimeout}
-	race.OnTimeout = func() { done(false) }
+	race.OnTimeout = func() {
+		a.logObstacle(errNoCollector)
+		done(false)
+	}
 	race.RunRound = func(round int) {
 		race.Call(collectors[round%len(collectors)], request, func(reply wire.Value) {
 			if refusal, isRefusal := reply.(*wire.Refusal); !isRefusal || refusal.Reason != wire.RefusalUnavailable {
@@ -179,11 +185,15 @@ func (a *Agent) logStep(step wire.NodeSteps, entry wire.Node) {
 	}
 }
 
-// retryLater logs err, unless it is nil or another one was logged within warningInterval.
 func (a *Agent) retryLater(err error) {
+	a.logObstacle(err)
+	a.pollLater()
+}
+
+// logObstacle logs err, unless it is nil or another one was logged within warningInterval.
+func (a *Agent) logObstacle(err error) {
 	if now := a.endpoint.Clock.Now(); err != nil && now >= a.nextWarningAt {
 		a.nextWarningAt = now + warningInterval
 		a.endpoint.Logger.Warn("cannot follow a change of the roster, and will retry", "error", err)
 	}
-	a.pollLater()
 }

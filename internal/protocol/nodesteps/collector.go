@@ -77,7 +77,7 @@ func (c *collector) commitSteps(requests []stepRequest) {
 		case len(joiningNodes) == 0:
 			commitUpdate(api.CatalogUpdate{})
 		default:
-			c.endpoint.MeasureClusterTime(func(now wire.Timestamp, err error) {
+			c.endpoint.RequireApproximateTime(func(now wire.Timestamp, err error) {
 				if err != nil {
 					c.finishBatch(accepted, err)
 				} else {

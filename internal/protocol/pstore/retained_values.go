@@ -111,9 +111,7 @@ func (q *retentionQueue) writeBatch() {
 		return
 	}
 	batch := &wire.RetainedValues{Values: q.filling}
-	if q.store.endpoint.HasClusterTime() {
-		batch.SupersededAt = q.store.endpoint.GetTimestamp()
-	}
+	batch.SupersededAt, _ = q.store.endpoint.GetClusterTime()
 	q.filling = nil
 	q.bounds.End++
 	q.writeWithBounds(env.Mutation{Key: q.getKey(q.bounds.End - 1), Value: wire.EncodeDiskRecord(batch)})
@@ -144,8 +142,8 @@ func (q *retentionQueue) scheduleTick() {
 // releaseBatches deletes the values of the batches that are due, as far as the collector has room for them.
 func (q *retentionQueue) releaseBatches() {
 	s := q.store
-	if q.writeBatch(); q.measuredAt == 0 && s.endpoint.HasClusterTime() {
-		q.measuredAt = s.endpoint.GetTimestamp()
+	if q.writeBatch(); q.measuredAt == 0 {
+		q.measuredAt, _ = s.endpoint.GetClusterTime()
 	}
 	switch {
 	case q.isReading || q.bounds.Head == q.bounds.End:
@@ -182,7 +180,8 @@ func (q *retentionQueue) releaseValues(batch *wire.RetainedValues) {
 func (q *retentionQueue) isDue(batch *wire.RetainedValues) bool {
 	s := q.store
 	supersededAt := cmp.Or(batch.SupersededAt, q.measuredAt)
-	return len(batch.Values) == 0 || s.IsSpaceShort() || q.measuredAt != 0 && supersededAt.IsOutsideRetention(s.endpoint.GetTimestamp(), q.getRetention())
+	now, _ := s.endpoint.GetClusterTime()
+	return len(batch.Values) == 0 || s.IsSpaceShort() || q.measuredAt != 0 && supersededAt.IsOutsideRetention(now, q.getRetention())
 }
 
 // readHead repeats a read that finds nothing after a sync, because a read need not reflect a write that is not durable.

@@ -100,7 +100,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 func (s *Store) DrawSeed() (seed wire.Seed) {
 	binary.BigEndian.PutUint64(seed[:8], s.endpoint.Random.Uint64())
 	binary.BigEndian.PutUint64(seed[8:], s.endpoint.Random.Uint64())
-	binary.BigEndian.PutUint16(seed[:2], uint16(s.endpoint.GetTimestamp()/16))
+	binary.BigEndian.PutUint16(seed[:2], uint16(s.endpoint.GetSlotTimestamp()/16))
 	seed.SetFeedValue(false)
 	return seed
 }

@@ -55,7 +55,8 @@ func New(endpoint *rpc.Endpoint, catalog *directory.Catalog) *Limiter {
 
 // TakePermits implements api.Operations.
 func (l *Limiter) TakePermits(request api.PermitRequest, done func(int, error)) {
-	if request.EmptyAt != 0 && l.endpoint.GetTimestamp() < request.EmptyAt.Add(burstSeconds*time.Second) {
+	//nolint:forbidigo // A wrong time grants one burst early, or makes the client try another node.
+	if request.EmptyAt != 0 && l.endpoint.GetUnverifiedTimestamp() < request.EmptyAt.Add(burstSeconds*time.Second) {
 		done(0, nil)
 		return
 	}
@@ -85,7 +86,7 @@ func (l *Limiter) TakePermits(request api.PermitRequest, done func(int, error)) 
 // getRequester returns the requester of the token's bucket with the given index, in the current period.
 func (l *Limiter) getRequester(request api.PermitRequest, index, bucketCount uint32) *requester {
 	// The seed shifts the periods, so that the keepers of all tokens do not change together.
-	period := (uint64(l.endpoint.GetTimestamp()) + uint64(uint32(request.Seed))) / uint64(keeperPeriod.Milliseconds())
+	period := (l.endpoint.GetSlotTimestamp() + uint64(uint32(request.Seed))) / uint64(keeperPeriod.Milliseconds())
 	bucket := hashPair(hashPair(request.Seed, period), uint64(index))
 	r, isCached := l.requesters.Get(bucket)
 	if !isCached {

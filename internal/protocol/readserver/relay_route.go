@@ -108,7 +108,7 @@ func (s *Server) listRelays(route *relayRoute, group wire.GroupID) []wire.NodeID
 		turnMillis = uint64(shardTurnDuration.Milliseconds()) * uint64(s.getRelaySlowdown())
 	}
 	// Each relay has a phase of its own, so that the ranges are not all fetched at once.
-	turn := (uint64(s.endpoint.GetSlotTimestamp()) + offsets.Uint64()%turnMillis) / turnMillis
+	turn := (s.endpoint.GetSlotTimestamp() + offsets.Uint64()%turnMillis) / turnMillis
 	relays := make([]wire.NodeID, len(route.tried)+1+spareRelayCount)
 	for position := range relays {
 		for range maxNearDrawCount {

@@ -103,7 +103,7 @@ func (c *inventoryCall) selectNextMember(group wire.GroupAddress) {
 	if len(c.tried) >= requestsPerMember {
 		c.directory.Refresh()
 	}
-	slot := uint64(c.endpoint.GetTimestamp()) / uint64(max(minSlotDuration, 2*getWaitAllowance(c.directory.GetShardCount())).Milliseconds())
+	slot := c.endpoint.GetSlotTimestamp() / uint64(max(minSlotDuration, 2*getWaitAllowance(c.directory.GetShardCount())).Milliseconds())
 	rand.New(rand.NewPCG(uint64(group.ID), slot)).Shuffle(len(members), func(first, second int) { members[first], members[second] = members[second], members[first] })
 	untried := slices.DeleteFunc(c.endpoint.OrderSharedCandidates(members, 0), func(member wire.NodeID) bool { return slices.Contains(c.tried, member) })
 	c.tried, c.requestCount, c.hasLastFailed = append(c.tried, untried[0]), 0, false

@@ -97,7 +97,7 @@ func (r *Resetter) prepareReset(request api.ResetRequest, done func(wire.Generat
 func (r *Resetter) commitReset(request api.ResetRequest, version wire.Version, source *wire.ResetSource, done func(wire.Generation, error)) {
 	restore := r.directory.Catalog.Restore
 	generation := max(request.MinGeneration, restore.MaxGeneration+1, r.directory.GetDescriptor(request.Shard).Group.Epoch.GetGeneration()+1)
-	restore.RaiseGeneration(generation, r.endpoint.GetTimestamp())
+	restore.RaiseGeneration(generation, r.endpoint.GetRecordedTime())
 	// The reset may discard keys that a running restore has stored, so that run must not reach wire.RestoreOpening.
 	if restore.RefusesWrites() {
 		restore.RunID = strings.TrimSuffix(restore.RunID, resetRunSuffix) + resetRunSuffix

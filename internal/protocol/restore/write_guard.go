@@ -71,7 +71,7 @@ func (w *WriteGuard) isWaiterCovered(waiter leadWaiter) bool {
 // computeLead returns the greatest lead of ids over the cluster time, or zero. It must not use an unverified wall clock,
 // which hides a lead if it is ahead.
 func (w *WriteGuard) computeLead(ids []wire.WriteID) (lead time.Duration) {
-	now := w.endpoint.GetTimeLowerBound().ToTime()
+	now := w.endpoint.GetTimeBounds().Lower.ToTime()
 	for _, id := range ids {
 		lead = max(lead, id.GetTimestamp().ToTime().Sub(now))
 	}
@@ -124,11 +124,6 @@ func (w *WriteGuard) recordLead(ids []wire.WriteID, done func(error)) {
 	}
 	if err := w.coordinator.CheckWriteIDs(ids...); err != nil {
 		waiter.done(err)
-		return
-	}
-	// CheckWriteIDs has then relied on an unverified wall clock, and no reset waits that long.
-	if waiter.lead > wire.MaxWriteIDLead {
-		waiter.done(api.ErrNoClusterTime)
 		return
 	}
 	if delay := waiter.lead - getMaxWriteIDLead(w.directory.Catalog); delay > 0 && delay <= maxLeadDelay {

@@ -1,6 +1,7 @@
 package tstore
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -60,15 +61,15 @@ func (s *generationSwitch) refusesCommand(command *wire.Command) bool {
 
 func (s *generationSwitch) getSuccessorEpoch() wire.Epoch {
 	if s.needsSeal() {
-		return s.address.Epoch.GetSwitchEpoch(s.endpoint.GetTimestamp())
+		return s.address.Epoch.GetSwitchEpoch(cmp.Or(s.getTime(), s.endpoint.GetRecordedTime()))
 	}
 	return s.address.Epoch + 1
 }
 
 // getTime returns the cluster time, or else one that a majority of the members' clocks have reached, or else zero.
 func (s *generationSwitch) getTime() wire.Timestamp {
-	if s.endpoint.HasClusterTime() {
-		return s.endpoint.GetTimestamp()
+	if now, isMeasured := s.endpoint.GetClusterTime(); isMeasured {
+		return now
 	}
 	if clocks := s.leader.listMemberClocks(); len(clocks) >= s.majority {
 		return clocks[len(clocks)-s.majority]

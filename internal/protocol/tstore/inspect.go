@@ -44,8 +44,8 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		status.Format, status.WriteIDFloor = g.descriptor.GetFormat(), state.Metadata.WriteIDTime
 		status.SegmentCount = state.GetChangeLog().GetSegmentCount()
 		status.SetNextFormatFields(&state.Metadata)
-		status.ExpiresCurrentIDs = s.endpoint.HasClusterTime() && status.WriteIDFloor > s.endpoint.GetTimestamp().Add(2*wire.MaxClockSkew)
-		status.NewestWriteTime = state.GetNewestWriteTime(s.endpoint.GetTimestamp())
+		status.ExpiresCurrentIDs = status.WriteIDFloor > s.endpoint.GetTimeBounds().Upper.Add(2*wire.MaxClockSkew)
+		status.NewestWriteTime = state.GetNewestWriteTime(s.endpoint.GetRecordedTime(), s.endpoint.GetTimeBounds().Upper)
 		status.RollbackLimit, status.NeedsSalvage = g.quorums.RollbackLimit, state.NeedsSalvage()
 		status.DivergedEpoch = s.divergences.getUnacknowledgedEpoch(state)
 		if status.HasLeader {

@@ -87,8 +87,9 @@ func (q *proposalQueue) queueProposal(command *wire.Command, caller *rpc.Caller)
 		return
 	}
 	if command.Token != 0 {
-		if command.ResultLimit = uint32(q.computeResultLimit()); q.endpoint.HasClusterTime() {
-			command.ProposedAt = q.endpoint.GetTimestamp()
+		command.ResultLimit = uint32(q.computeResultLimit())
+		if now, isMeasured := q.endpoint.GetClusterTime(); isMeasured {
+			command.ProposedAt = now
 		}
 	}
 	q.entries = append(q.entries, &pb.Entry{Data: wire.EncodeCommand(command)})

@@ -164,7 +164,7 @@ func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 	// A coordinator has prepared the command for a successor of which its relay and this member have yet to learn.
 	case request.Command.GetRequiredFormat() > g.descriptor.GetFormat():
 		caller.Refuse(wire.RefusalUnavailable)
-	case g.generations.refusesCommand(&request.Command):
+	case g.generations.refusesCommand(&request.Command) || g.writeIDFloor.refusesCommand(&request.Command):
 		caller.Refuse(wire.RefusalUnavailable)
 	// A state that may lack acknowledged writes must not decide a client's condition or the result of its write ID.
 	case properties.IsFromClient && s.IsClosedByDivergence(g.machine.state):

@@ -145,7 +145,7 @@ func (s *Store) DrawResetGroup(shard wire.ShardID, generation wire.Generation, s
 	epoch := generation.GetFirstEpoch()
 	descriptor := &wire.Descriptor{
 		Group:   wire.GroupAddress{Shard: shard, Epoch: epoch, ID: wire.GroupID(s.endpoint.Random.Uint64())},
-		DrawnAt: s.endpoint.GetTimestamp(), Watermark: epoch, RollbackLimit: uint8(getRollbackLimit(s.directory.Catalog.Roster)),
+		DrawnAt: s.endpoint.GetRecordedTime(), Watermark: epoch, RollbackLimit: uint8(getRollbackLimit(s.directory.Catalog.Roster)),
 		CatalogVersion: s.directory.GetDescriptor(shard).CatalogVersion,
 		Order:          s.directory.GetSuccessorOrder(s.directory.GetDescriptor(shard), epoch),
 	}

@@ -1,6 +1,7 @@
 package tstore
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
@@ -79,11 +80,28 @@ func (f *writeIDFloor) advanceFloor() {
 // forward step of the cluster time that this process has observed only if the shard would otherwise fill.
 func (f *writeIDFloor) getCatchUpFloor() wire.Timestamp {
 	// A CatchUpTime that is further ahead comes from a wrong clock.
-	if now, until := f.endpoint.GetTimestamp(), f.machine.state.Metadata.CatchUpTime; now < until && until <= now.Add(index.DefaultResultRetention) {
+	if bounds, until := f.endpoint.GetTimeBounds(), f.machine.state.Metadata.CatchUpTime; bounds.Lower < until && until <= bounds.Upper.Add(index.DefaultResultRetention) {
 		return f.machine.state.Metadata.WriteIDTime
 	}
 	steadyFloor := f.endpoint.GetSteadyTimestamp().Add(-f.config.ResultRetention)
 	return max(f.machine.state.GetCatchUpFloor(), min(f.machine.state.GetClientCatchUpFloor(), steadyFloor))
+}
+
+// refusesCommand holds for a write ID below a floor that correctGenesisFloor may still lower. The ID would be reported as
+// expired, which is final, and a delayed copy could take effect afterwards.
+func (f *writeIDFloor) refusesCommand(command *wire.Command) bool {
+	genesisFloor := f.createdAt.Add(-f.config.ResultRetention)
+	if !f.machine.hasState() || !f.machine.state.HasGenesisFloor(genesisFloor) || f.endpoint.HasPassed(f.createdAt.Add(-maxCreationTimeLead)) {
+		return false
+	}
+	switch body := command.Body.(type) {
+	case *wire.Write:
+		return body.ID.GetTimestamp() < genesisFloor ||
+			slices.ContainsFunc(command.Merged, func(merged wire.MergedWrite) bool { return merged.Write.ID.GetTimestamp() < genesisFloor })
+	case *wire.Cancel:
+		return body.ID.GetTimestamp() < genesisFloor
+	}
+	return false
 }
 
 // correctGenesisFloor lowers the first write ID floor if it came from a fast clock. memberTime is one member's wall time.

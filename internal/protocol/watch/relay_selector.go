@@ -57,7 +57,7 @@ func (s *relaySelector) getShardRange(bundle bundleIndex) (first, last wire.Shar
 // at about the same time, so that they share a batch and a barrier. Each bundle has a phase of its own.
 func (s *relaySelector) getTick(bundle bundleIndex) (tick uint64, elapsed time.Duration) {
 	intervalMillis := uint64(pollInterval.Milliseconds())
-	millis := uint64(s.endpoint.GetTimestamp()) + uint64(bundle)*intervalMillis/uint64(s.bundleCount)
+	millis := s.endpoint.GetSlotTimestamp() + uint64(bundle)*intervalMillis/uint64(s.bundleCount)
 	return millis / intervalMillis, time.Duration(millis%intervalMillis) * time.Millisecond
 }
 

@@ -34,9 +34,9 @@ type NextFormatStatus struct {
 }
 
 // SetNextFormatFields prepares w for group. A command depends on the format of its group, which may lag that of the node.
-func (w *Write) SetNextFormatFields(group *Descriptor, clock interface{ GetTimestamp() Timestamp }) {
+func (w *Write) SetNextFormatFields(group *Descriptor, clock interface{ GetRecordedTime() Timestamp }) {
 	if group.GetFormat() >= WriteStatisticsFormat {
-		w.ProposedAt = clock.GetTimestamp()
+		w.ProposedAt = clock.GetRecordedTime()
 	}
 }
 

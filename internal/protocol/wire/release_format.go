@@ -18,7 +18,7 @@ type (
 )
 
 // SetNextFormatFields does nothing in this build.
-func (*Write) SetNextFormatFields(*Descriptor, interface{ GetTimestamp() Timestamp }) {}
+func (*Write) SetNextFormatFields(*Descriptor, interface{ GetRecordedTime() Timestamp }) {}
 
 // ApplyNextFormatRules does nothing in this build.
 func (*ShardMetadata) ApplyNextFormatRules(*Write) {}

@@ -43,8 +43,8 @@ func (s *Service) collectHealth(ctx context.Context, collectReports func(api.Ope
 	if err != nil {
 		return adminapi.ClusterHealth{}, err
 	}
-	now, err := s.estimateClusterTime(ctx)
-	pendingStops := selectPendingStops(catalog.Stops, nodes, now)
+	status, err := s.GetNodeStatus(ctx)
+	pendingStops := selectPendingStops(catalog.Stops, nodes, status.TimeBounds)
 	health := adminapi.ClusterHealth{Nodes: make([]adminapi.NodeHealth, len(nodes)), StopVersion: catalog.StopVersion}
 	for index, node := range nodes {
 		health.Nodes[index] = describeNodeHealth(node)

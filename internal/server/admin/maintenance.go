@@ -14,17 +14,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// MeasureClusterTime is api.Operations.MeasureClusterTime for goroutines.
-func (s *Service) MeasureClusterTime(ctx context.Context) (wire.Timestamp, error) {
-	return api.Call(ctx, s.Backend, api.Operations.MeasureClusterTime)
-}
-
-// estimateClusterTime contacts no other node. Before the node's first measurement, it returns the wall clock.
-func (s *Service) estimateClusterTime(ctx context.Context) (wire.Timestamp, error) {
-	status, err := s.GetNodeStatus(ctx)
-	return status.Time, err
-}
-
 func describeSettings(settings wire.Settings) adminapi.Settings {
 	var earlierCutoffs []time.Time
 	for _, cutoff := range settings.EarlierCutoffs {
@@ -88,7 +77,7 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 		}
 		// The size of a group never changes, so other faults need new groups.
 		if request.Rotate || request.Relocate || settings != catalog.Settings {
-			now, err := s.MeasureClusterTime(ctx)
+			now, err := s.measureApproximateTime(ctx)
 			if err == nil {
 				settings, err = planMaintenance(settings, request, now, catalog.Version+1)
 			}

@@ -108,7 +108,13 @@ func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request admina
 		if err := cmp.Or(config.CheckAddressFamily(slices.Concat(catalog.Nodes, nodes)), config.CheckZoneSpellings(catalog.Nodes, nodes)); err != nil {
 			return update, newRefusal(err)
 		}
-		added.IDs, update, err = planAddition(catalog, nodes, request.Replaces)
+		entries := nodes
+		if len(request.Replaces) == 0 {
+			if entries, err = s.retainSecureURLs(ctx, actor, catalog.Nodes, nodes); err != nil {
+				return update, err
+			}
+		}
+		added.IDs, update, err = planAddition(catalog, entries, request.Replaces)
 		if hasNewNode := len(update.PutInitialKeys) > 0; err == nil && hasNewNode {
 			err = newRefusal(safety.CheckGrowth(countActiveNodes(catalog.Nodes, nil)))
 		}
@@ -254,7 +260,7 @@ func planUndrain(catalog api.Catalog, selection adminapi.NodeSelection) (api.Cat
 func (s *Service) DrainNodes(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (adminapi.Settings, error) {
 	var settings wire.Settings
 	version, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
-		now, err := s.MeasureClusterTime(ctx)
+		now, err := s.measureApproximateTime(ctx)
 		if err != nil {
 			return api.CatalogUpdate{}, err
 		}

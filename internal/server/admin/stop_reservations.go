@@ -12,12 +12,12 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// selectPendingStops returns the reservations of nodes that have neither expired at now, nor ended with a restart.
+// selectPendingStops returns the reservations of nodes that have neither certainly expired, nor ended with a restart.
 // An expiry that no request can have set is from before a backward step of the cluster time.
-func selectPendingStops(record wire.StopReservations, nodes []api.ReportedNode, now wire.Timestamp) map[wire.NodeID]wire.StopReservation {
+func selectPendingStops(record wire.StopReservations, nodes []api.ReportedNode, now api.TimeBounds) map[wire.NodeID]wire.StopReservation {
 	pending := map[wire.NodeID]wire.StopReservation{}
 	for _, stop := range record.Reservations {
-		if now < stop.ExpiresAt && stop.ExpiresAt <= now.Add(2*adminapi.MaxStopReservation) {
+		if now.Lower < stop.ExpiresAt && stop.ExpiresAt <= now.Upper.Add(2*adminapi.MaxStopReservation) {
 			pending[stop.Node] = stop
 		}
 	}
@@ -64,7 +64,7 @@ func checkStopVersion(catalog api.Catalog, checkedVersion *wire.Version) error {
 // planStopReservations adds request to the pending stops of record. A node with two approvals may be stopped twice, so no
 // restart ends its reservation. Neither does one of a node without a report, whose incarnation is unknown.
 func planStopReservations(record wire.StopReservations, nodes []api.ReportedNode, now wire.Timestamp, request adminapi.StopReservationRequest) *wire.StopReservations {
-	pending, planned := selectPendingStops(record, nodes, now), new(wire.StopReservations)
+	pending, planned := selectPendingStops(record, nodes, api.TimeBounds{Lower: now, Upper: now}), new(wire.StopReservations)
 	expiresAt := now.Add(time.Duration(request.DurationMilliseconds) * time.Millisecond)
 	for _, node := range nodes {
 		if !slices.Contains(request.IDs, node.ID) {

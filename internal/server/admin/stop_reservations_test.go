@@ -31,7 +31,7 @@ func TestStopReservationEndsWithOneRestartOrItsExpiry(t *testing.T) {
 		for _, report := range test.reportsAtApprovals {
 			record = *planStopReservations(record, []api.ReportedNode{{Report: report}}, now, adminapi.StopReservationRequest{IDs: []wire.NodeID{0}, DurationMilliseconds: 60_000})
 		}
-		if _, isPending := selectPendingStops(record, []api.ReportedNode{{Report: test.report}}, now.Add(test.elapsed))[0]; isPending != test.isPending {
+		if _, isPending := selectPendingStops(record, []api.ReportedNode{{Report: test.report}}, api.TimeBounds{Lower: now.Add(test.elapsed), Upper: now.Add(test.elapsed)})[0]; isPending != test.isPending {
 			t.Errorf("%s: isPending = %t", name, isPending)
 		}
 	}

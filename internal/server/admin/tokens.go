@@ -248,7 +248,7 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 	if len(request.Tokens) == 0 || len(request.Tokens) > adminapi.MaxTokensPerRequest {
 		return adminapi.TokenList{}, publicapi.ErrMalformedRequest.WithDetail("expected 1 to %d tokens", adminapi.MaxTokensPerRequest)
 	}
-	now, err := s.estimateClusterTime(ctx)
+	now, err := s.getCreationTime(ctx, request.Tokens)
 	if err != nil {
 		return adminapi.TokenList{}, err
 	}

@@ -111,7 +111,8 @@ func (handler *Handler) ServeRequest(request *listener.Request) listener.Respons
 		return listener.NewMethodNotAllowedResponse(route.method)
 	}
 	token, err := handler.authorizer.FindRequestToken(request, route.roles)
-	if unverified, isUnverified := errors.AsType[*api.UnverifiedExpiryError](err); isUnverified && slices.Contains(salvagePaths, string(path)) {
+	if unverified, isUnverified := errors.AsType[*api.UnverifiedExpiryError](err); isUnverified && slices.Contains(salvagePaths, string(path)) &&
+		time.Now().Before(unverified.Token.ExpiresAt.ToTime()) {
 		token, err = unverified.Token, nil
 	}
 	if err != nil {

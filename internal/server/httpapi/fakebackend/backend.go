@@ -271,12 +271,19 @@ func (backend *Backend) GetShardStatus(shard wire.ShardID, done func(api.ShardSt
 func (backend *Backend) GetNodeStatus() api.NodeStatus {
 	status := backend.Status
 	status.Time = wire.NewTimestamp(time.Now().Add(-status.ClockError))
+	if status.TimeBounds == (api.TimeBounds{}) {
+		status.TimeBounds, status.HasApproximateTime = api.TimeBounds{Lower: status.Time, Upper: status.Time}, true
+	}
 	return status
 }
 
 // MeasureClusterTime implements api.Operations.
 func (backend *Backend) MeasureClusterTime(done func(wire.Timestamp, error)) {
-	done(backend.GetNodeStatus().Time, nil)
+	if status := backend.GetNodeStatus(); status.TimeBounds.GetWidth() > 0 {
+		done(0, api.ErrNoClusterTime)
+	} else {
+		done(status.Time, nil)
+	}
 }
 
 // CollectTrafficReports implements api.Operations, as if every node had reads of the key "busy/key".
