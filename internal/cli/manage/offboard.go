@@ -141,8 +141,11 @@ func (s *session) requestLastRelayout(ctx context.Context, options offboardOptio
 // finishOffboarding waits for the relayout of settings. incomplete, unless nil, says why its cutoff cannot be certified.
 func (s *session) finishOffboarding(ctx context.Context, revocation adminapi.Revocation, settings adminapi.Settings, incomplete error) error {
 	cutoff := settings.RelayoutCutoff
-	s.reportf("Step 4 of 4: move what was placed under the old keys. To follow it after an interruption, run:\n"+
-		"  shiftkv exposure --cutoff %s --wait", formatCutoff(cutoff))
+	if incomplete != nil {
+		s.reportf("This run cannot succeed, but continues to move the data: %v", incomplete)
+	}
+	s.reportf("Step 4 of 4: move what was placed under the old keys. After an interruption, repeat the offboarding.\n"+
+		"This shows only the move, and checks no token or node key:\n  shiftkv exposure --cutoff %s --wait", formatCutoff(cutoff))
 	err := s.finishRevocation(ctx, revocation)
 	if err == nil {
 		err = s.waitUntilHidden(ctx, settings.RelayoutVersion)

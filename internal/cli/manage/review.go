@@ -22,7 +22,7 @@ func (s *session) reviewAccess(ctx context.Context, request adminapi.ReviewReque
 	if err != nil || len(review.Nodes) == 0 {
 		return review, err
 	}
-	s.reportf("These nodes were added or changed with a token that is revoked, undecided or unknown. A node sees the whole layout.\n" +
+	s.reportf("These nodes were moved with peer_addresses, or added or changed with a token that is revoked, undecided or unknown. A node sees the whole layout.\n" +
 		`Remove each with "shiftkv node remove ID", or keep it with --keep-node ID if you control its machine:`)
 	table := newTable(s.progress)
 	fmt.Fprintln(table, "ID\tADDRESS\tPUBLIC URL\tADDED BY\tTOKEN")

@@ -105,3 +105,43 @@ func checkFormat1Children(stored, selected []wire.Token, actor wire.Token) error
 	}
 	return nil
 }
+
+// collectFirstIDs returns the ID of each token, valid or not, that stored shows to have passed isFirstToken.
+func collectFirstIDs(stored []wire.Token) idSet {
+	isFirst := idSet{}
+	for _, token := range stored {
+		switch ownIDs := getOwnIDs(token); {
+		case isFirstToken(token):
+			isFirst[GetTokenID(token.Hash)] = true
+		case token.IsFromFirstToken && token.Ancestors != "":
+			isFirst[token.Ancestors.GetIDs()[0]] = true
+		case len(ownIDs) > 2 && ownIDs[0] == ownIDs[2]: // See buildReplacement.
+			isFirst[ownIDs[1]] = true
+		}
+	}
+	return isFirst
+}
+
+// checkFirstTokenReplacements refuses the revocation of a token that replaced the first one under format version 1 or 2,
+// while a token remains that it may have created. Those record the same creator as the children of the first token, which
+// no ID selects. A successor has no origin, so only a token from those formats shows that there may be such a replacement.
+func checkFirstTokenReplacements(stored, selected []wire.Token, actor wire.Token, ids []string, origin wire.Genesis) error {
+	isFirst, validIDs, selectedIDs := collectFirstIDs(stored), collectOwnIDs(stored), collectOwnIDs(selected)
+	for _, token := range origin.Tokens {
+		delete(isFirst, GetTokenID(token.Hash))
+	}
+	for _, id := range ids {
+		if !isFirst[id] {
+			continue
+		}
+		for _, token := range stored {
+			isRecordedChild := len(origin.Tokens) > 0 && slices.Contains(token.Ancestors.GetIDs(), id) && !isActorOrDescendant(token, actor)
+			mayBeChild := token.Issuer != "" && hasUnrecordedCreator(token, actor, validIDs)
+			if (isRecordedChild || mayBeChild) && !selectedIDs[GetTokenID(token.Hash)] {
+				return adminapi.ErrRefused.WithDetail("nothing was revoked, because token %s may have replaced the first one in an earlier release, and created others, such as %s: "+
+					`add their IDs, or add --keep-created and see which tokens "shiftkv offboard --no-tokens --dry-run" lists`, id, GetTokenID(token.Hash))
+			}
+		}
+	}
+	return nil
+}

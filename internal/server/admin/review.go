@@ -16,6 +16,16 @@ func recordSponsor(node *wire.Node, actor wire.Token) {
 	node.AddedBy, node.SponsorToken = actor.Holder, GetTokenID(actor.Hash)
 }
 
+// UnknownEditorID stands for whoever changed a node's configuration. It is no token's ID, so only a decision clears it.
+const UnknownEditorID = "configuration"
+
+// RecordEditor records that the token with the given ID has changed where node runs, or how it is reached.
+func RecordEditor(node *wire.Node, id string) {
+	if editors := wire.TokenIDList(node.EditorToken); !slices.Contains(editors.GetIDs(), id) {
+		node.EditorToken = string(editors.AppendID(id))
+	}
+}
+
 // getUnnamedOrigin returns the ID of the last token in the chain of token, itself included, whose holder no other
 // person has named. Such a name does not say who has the secret. It returns "" if there is none.
 func getUnnamedOrigin(token wire.Token) string { return findUnnamedOrigin(token, IsSamePerson) }

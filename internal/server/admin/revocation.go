@@ -42,8 +42,11 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 	var predecessorIDs []string
 	version, err := s.updateCatalog(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
 		revoked, update, err = planRevocation(catalog, actor, request, now)
-		if err == nil && s.getTokenOrigin(catalog).FirstVersion == 0 && len(request.IDs) > 0 && !request.KeepsCreated {
-			err = checkFormat1Children(slices.Collect(catalog.Tokens), revoked, actor)
+		if err == nil && len(request.IDs) > 0 && !request.KeepsCreated {
+			stored, origin := slices.Collect(catalog.Tokens), s.getTokenOrigin(catalog)
+			if err = checkFirstTokenReplacements(stored, revoked, actor, request.IDs, origin); err == nil && origin.FirstVersion == 0 {
+				err = checkFormat1Children(stored, revoked, actor)
+			}
 		}
 		if record := catalog.Succession; err == nil && len(revoked) > 0 && record.IsRetired() && !request.IsForRetiredCluster {
 			err = adminapi.ErrRefused.WithDetail("this cluster is retired, so revoke the tokens in its successor, %s. "+

@@ -34,6 +34,9 @@ func applyConfiguration(entry wire.Node, configuration config.Node) (_ wire.Node
 			entry.PublicURL = publicURL.String()
 		}
 	}
+	if entry.Address != original.Address {
+		admin.RecordEditor(&entry, admin.UnknownEditorID)
+	}
 	return entry, entry.Address != original.Address || entry.PublicURL != original.PublicURL
 }
 
