@@ -8,22 +8,23 @@ const MAX_ATTEMPT_COUNT = 12;
 const MAX_CONFLICT_COUNT = 20;
 const NAME_PATTERN = '/^[A-Za-z0-9._-]+$/D';
 
-function getEndpoints(): array
+function checkEndpoints(array $urls): array
 {
-    $urls = explode(',', (string) getenv('SHIFTKV_ENDPOINTS'));
-    if (preg_grep('~^(https://.*[^/]|http://127\.0\.0\.1:\d+)$~D', $urls, PREG_GREP_INVERT)) {
-        throw new RuntimeException('each URL in SHIFTKV_ENDPOINTS must use https or 127.0.0.1, with no final /');
+    if (!$urls || preg_grep('~^(https://.*[^/]|http://127\.0\.0\.1:\d+)$~D', $urls, PREG_GREP_INVERT)) {
+        throw new RuntimeException('each endpoint must use https or 127.0.0.1, with no final /');
     }
-    shuffle($urls);
     return $urls;
 }
 
-function getClusterId(): string
+/** Returns the ID and the URLs of the cluster whose answers count. Only adoptSuccessor changes them. */
+function getCluster(): object
 {
+    static $cluster;
     if (!preg_match('/^skv_([0-9a-f]{32})_[!-~]+$/D', (string) getenv('SHIFTKV_TOKEN'), $match)) {
         throw new RuntimeException('SHIFTKV_TOKEN must be a token that starts with skv_');
     }
-    return $match[1];
+    $urls = explode(',', (string) getenv('SHIFTKV_ENDPOINTS'));
+    return $cluster ??= (object) ['id' => $match[1], 'urls' => checkEndpoints($urls)];
 }
 
 function createWriteId(): string
@@ -32,10 +33,10 @@ function createWriteId(): string
     return preg_replace('/^(.{8})(.{4})(.{3})(.{3})/', '$1-$2-7$3-8$4-', $digits);
 }
 
-/** Returns null unless a node of the cluster has completely answered this request. Sets $retryAfter in seconds. */
-function sendAttempt(string $url, array $headers, ?string $value, int &$retryAfter): ?object
+/** Returns null unless a node has completely answered this request. Sets $retryAfter in seconds. */
+function sendAttempt(string $url, string $clusterId, array $headers, ?string $value, ?int &$retryAfter = null): ?object
 {
-    [$clusterId, $requestId, $received] = [getClusterId(), bin2hex(random_bytes(8)), []];
+    [$requestId, $received] = [bin2hex(random_bytes(8)), []];
     $handle = curl_init($url);
     curl_setopt_array($handle, [
         CURLOPT_HTTPHEADER => [...$headers, "Shiftkv-Cluster-Id: $clusterId", "Shiftkv-Request-Id: $requestId"],
@@ -52,66 +53,113 @@ function sendAttempt(string $url, array $headers, ?string $value, int &$retryAft
         error_log("$url: " . curl_error($handle));
     }
     $retryAfter = (int) ($received['retry-after'] ?? 0);
+    [$status, $nodeClusterId] = [curl_getinfo($handle, CURLINFO_RESPONSE_CODE), $received['shiftkv-cluster-id'] ?? ''];
     $isBound = $body !== false
-        && ($received['shiftkv-cluster-id'] ?? '') === $clusterId
+        && ($nodeClusterId === $clusterId || $status === 421)
         && ($received['shiftkv-request-id'] ?? '') === $requestId
         && ($received['shiftkv-size'] ?? '') === (string) strlen($body);
     return !$isBound ? null : (object) [
-        'status' => curl_getinfo($handle, CURLINFO_RESPONSE_CODE),
+        'status' => $status,
+        'clusterId' => $nodeClusterId,
         'problem' => str_replace('urn:shiftkv:problem:', '', $received['shiftkv-problem'] ?? ''),
         'etag' => ltrim($received['etag'] ?? '""', 'W/'),
         'body' => $body,
     ];
 }
 
-/** Reads $key, or stores $value, on one node after another until one gives a final response. */
-function sendRequest(string $key, array $headers = [], ?string $value = null): object
+/** Changes the cluster if the endpoint list of the node at $url is that of a successor. */
+function adoptSuccessor(string $url, string $nodeClusterId): void
 {
-    [$urls, $retryAfter] = [getEndpoints(), 0];
+    $fetchList = fn (string $query) => sendAttempt("$url/v1/endpoints$query", $nodeClusterId, [], null)?->body ?? '';
+    [$cluster, $list] = [getCluster(), json_decode($fetchList('?format=compact'))];
+    if (!in_array($cluster->id, $list->predecessors ?? [], true)) {
+        return;
+    }
+    // URLs that lead to the successor stay, because they may be those of a proxy.
+    $urls = $list->cluster_id === $nodeClusterId ? $cluster->urls : json_decode($fetchList(''))->endpoints ?? null;
+    if ($urls) {
+        [$cluster->id, $cluster->urls] = [$list->cluster_id, checkEndpoints($urls)];
+    }
+}
+
+/** Sends a GET, or a PUT of $value, to one node after another until one gives a final response. */
+function sendRequest(string $query, array $headers = [], ?string $value = null): object
+{
+    [$cluster, $firstIndex] = [getCluster(), mt_rand()];
     for ($attemptIndex = 0; $attemptIndex < MAX_ATTEMPT_COUNT; $attemptIndex++) {
-        $url = $urls[$attemptIndex % count($urls)] . '/v1/kv?key=' . rawurlencode($key);
+        $url = $cluster->urls[($firstIndex + $attemptIndex) % count($cluster->urls)];
         $mark = $attemptIndex > 0 ? ['Shiftkv-Attempt: retry'] : [];
-        $response = sendAttempt($url, [...$headers, ...$mark], $value, $retryAfter);
+        $response = sendAttempt("$url/v1/kv?$query", $cluster->id, [...$headers, ...$mark], $value, $retryAfter);
         $isFinal = $response && $response->status < 500 && !in_array($response->status, [408, 421, 429], true)
             && !in_array($response->problem, ['size-mismatch', 'unknown-path'], true);
         if ($isFinal) {
             return $response;
         }
+        if ($response?->status === 421) {
+            adoptSuccessor($url, $response->clusterId);
+        }
         usleep(max(100_000, $retryAfter * 1_000_000));
     }
-    throw new RuntimeException("no node answered for $key, so the outcome of a write is unknown: repeat the command");
+    throw new RuntimeException("no node answered $query (last response: " . ($response->body ?? 'none')
+        . '), so the outcome of a write is unknown: repeat the command');
 }
 
-/** Returns true once the write is saved, and false if $conditions were false. */
-function putDocument(string $key, array $document, array $conditions = []): bool
+/** Returns the value of $key, or null if it is absent, and a header that holds until the key changes. */
+function readValue(string $key): array
 {
-    [$value, $writeId] = [encodeJson($document), createWriteId()];
-    $headers = ['Authorization: Bearer ' . getenv('SHIFTKV_TOKEN'), "Shiftkv-Write-Id: $writeId"];
-    $response = sendRequest($key, [...$headers, 'Shiftkv-Size: ' . strlen($value), ...$conditions], $value);
-    $result = json_decode($response->body);
-    return match ([$response->status, $result->outcome ?? null, $result->write_id ?? null]) {
-        [200, 'saved', $writeId] => true,
-        [412, 'failed', $writeId] => false,
-        default => throw new RuntimeException("the write of $key is not known to be saved: $response->body"),
+    $response = sendRequest('key=' . rawurlencode($key));
+    return match ([$response->status, $response->problem]) {
+        [200, ''] => [$response->body, "If-Match: $response->etag"],
+        [404, 'not-found'] => [null, 'If-None-Match: *'],
+        default => throw new RuntimeException("cannot read $key: $response->body"),
     };
 }
 
+/** Throws unless the write is saved. The exception's code is the status of the final response, if any. */
+function putValue(string $token, string $key, string $value, string $condition): void
+{
+    $writeId = createWriteId();
+    $headers = ["Authorization: Bearer $token", 'Shiftkv-Size: ' . strlen($value), $condition];
+    $response = sendRequest("write_id=$writeId&key=" . rawurlencode($key), $headers, $value);
+    $result = json_decode($response->body);
+    if ([$response->status, $result->outcome ?? null, $result->write_id ?? null] !== [200, 'saved', $writeId]) {
+        throw new RuntimeException("the write of $key is not known to be saved: $response->body", $response->status);
+    }
+}
+
+/**
+ * The write is conditional, so that it cannot arrive late and undo a later one.
+ * It is sent even if $value is unchanged, because the new version excludes the delayed writes of earlier jobs.
+ */
+function replaceValue(string $token, string $key, string $value): void
+{
+    try {
+        putValue($token, $key, $value, readValue($key)[1]);
+    } catch (RuntimeException $error) {
+        // An earlier run of this job may have saved $value, which a create-only token cannot replace.
+        if (!in_array($error->getCode(), [403, 412], true) || readValue($key)[0] !== $value) {
+            throw $error;
+        }
+    }
+}
+
 /** Appends $element to a list in the JSON object at $key, unless it is there, and keeps concurrent changes. */
-function addToList(string $key, string $fieldName, string|array $element): void
+function addToList(string $token, string $key, string $fieldName, string|array $element): void
 {
     for ($conflictCount = 0; $conflictCount < MAX_CONFLICT_COUNT; $conflictCount++) {
-        $response = sendRequest($key);
-        [$document, $condition] = match ([$response->status, $response->problem]) {
-            [200, ''] => [json_decode($response->body, true, flags: JSON_THROW_ON_ERROR), "If-Match: $response->etag"],
-            [404, 'not-found'] => [[$fieldName => []], 'If-None-Match: *'],
-            default => throw new RuntimeException("cannot read $key: $response->body"),
-        };
+        [$value, $condition] = readValue($key);
+        $document = $value === null ? [$fieldName => []] : json_decode($value, true, flags: JSON_THROW_ON_ERROR);
         if (in_array($element, $document[$fieldName], true)) {
             return;
         }
         $document[$fieldName][] = $element;
-        if (putDocument($key, $document, [$condition])) {
+        try {
+            putValue($token, $key, encodeJson($document), $condition);
             return;
+        } catch (RuntimeException $error) {
+            if ($error->getCode() !== 412) {
+                throw $error;
+            }
         }
     }
     throw new RuntimeException("$key changed during each of " . MAX_CONFLICT_COUNT . ' updates');
@@ -121,7 +169,8 @@ function addSigningKey(string $newsroom, string $keyFile): void
 {
     $publicKey = sodium_crypto_sign_publickey(loadKeyPair($keyFile));
     $encodedKey = sodium_bin2base64($publicKey, SODIUM_BASE64_VARIANT_URLSAFE_NO_PADDING);
-    addToList("keys/$newsroom/signing", 'keys', ['kty' => 'OKP', 'crv' => 'Ed25519', 'x' => $encodedKey]);
+    $webKey = ['kty' => 'OKP', 'crv' => 'Ed25519', 'x' => $encodedKey];
+    addToList((string) getenv('SHIFTKV_TOKEN'), "keys/$newsroom/signing", 'keys', $webKey);
 }
 
 function publishManifest(string $newsroom, string $article, string $keyFile, string $manifestFile): void
@@ -132,9 +181,10 @@ function publishManifest(string $newsroom, string $article, string $keyFile, str
     // The signature covers $key, so that a valid manifest cannot be copied to another article.
     $message = encodeJson(['manifest-v1', $key, $payload]);
     $signature = sodium_crypto_sign_detached($message, sodium_crypto_sign_secretkey(loadKeyPair($keyFile)));
+    $token = (string) getenv('SHIFTKV_TOKEN');
     // The index changes only once the manifest is saved, so it never lists an absent one.
-    putDocument($key, ['payload' => $payload, 'signature' => base64_encode($signature)]);
-    addToList("newsrooms/$newsroom/index", 'articles', $article);
+    replaceValue($token, $key, encodeJson(['payload' => $payload, 'signature' => base64_encode($signature)]));
+    addToList(getenv('SHIFTKV_INDEX_TOKEN') ?: $token, "newsrooms/$newsroom/index", 'articles', $article);
 }
 
 /** Escapes the same characters as JSON.stringify, with which a reader rebuilds the signed message. */

@@ -20,6 +20,25 @@ import shiftkv
 MAX_CONFLICT_COUNT = 20
 
 
+def create_client(token: str | None) -> shiftkv.Client:
+    return shiftkv.Client(os.environ.get("SHIFTKV_ENDPOINTS", "").split(","), token=token)
+
+
+def replace_value(client: shiftkv.Client, key: str, value: bytes) -> None:
+    """The write is conditional, so that it cannot arrive late and undo a later one.
+
+    It is sent even if `value` is unchanged, because the new version excludes the delayed writes of earlier jobs.
+    """
+    item = client.get(key)
+    try:
+        client.put(key, value, if_version=item.version if item else None, if_absent=item is None)
+    except shiftkv.WriteError as error:
+        # An earlier run of this job may have saved `value`, which a create-only token cannot replace.
+        item = client.get(key) if error.code in ("precondition-failed", "forbidden") else None
+        if item is None or item.value != value:
+            raise
+
+
 def add_to_list(client: shiftkv.Client, key: str, field_name: str, element: Any) -> None:
     """Append `element` to a list in the JSON object at `key`, unless it is there, and keep concurrent changes."""
     for _ in range(MAX_CONFLICT_COUNT):
@@ -43,11 +62,14 @@ def add_signing_key(client: shiftkv.Client, newsroom: str, key_file: str) -> Non
 
 def publish_manifest(client: shiftkv.Client, newsroom: str, article: str, key_file: str, manifest_file: str) -> None:
     key = f"newsrooms/{newsroom}/manifests/{article}"
-    payload = json.dumps(json.loads(Path(manifest_file).read_bytes()))
+    payload = read_json_text(manifest_file)
     signature = load_private_key(key_file).sign(encode_signed_message(key, payload))
     # The index changes only once the manifest is saved, so it never lists an absent one.
-    client.put(key, json.dumps({"payload": payload, "signature": base64.b64encode(signature).decode()}))
-    add_to_list(client, f"newsrooms/{newsroom}/index", "articles", article)
+    replace_value(client, key, encode_json({"payload": payload, "signature": base64.b64encode(signature).decode()}))
+    index_token = os.environ.get("SHIFTKV_INDEX_TOKEN")
+    add_to_list(
+        create_client(index_token) if index_token else client, f"newsrooms/{newsroom}/index", "articles", article
+    )
 
 
 def print_verified_manifest(client: shiftkv.Client, newsroom: str, article: str) -> None:
@@ -65,7 +87,23 @@ def print_verified_manifest(client: shiftkv.Client, newsroom: str, article: str)
 
 def encode_signed_message(key: str, payload: str) -> bytes:
     """The signature covers `key`, so that a valid manifest cannot be copied to another article."""
-    return json.dumps(["manifest-v1", key, payload], ensure_ascii=False, separators=(",", ":")).encode()
+    return encode_json(["manifest-v1", key, payload])
+
+
+def encode_json(document: Any) -> bytes:
+    """Escape the same characters as JSON.stringify, with which a reader rebuilds the signed message."""
+    return json.dumps(document, ensure_ascii=False, separators=(",", ":")).encode()
+
+
+def read_json_text(path: str) -> str:
+    """Return the text itself, because serializing it again would round its numbers."""
+
+    def reject_constant(name: str) -> None:
+        raise ValueError(f"{path} contains {name}, which is not JSON")
+
+    text = Path(path).read_bytes().decode("utf-8-sig")
+    json.loads(text, parse_constant=reject_constant)
+    return text
 
 
 def read_document(client: shiftkv.Client, key: str) -> Any:
@@ -102,8 +140,7 @@ def main() -> None:
     arguments = vars(parser.parse_args())
     run_command, _ = commands[arguments.pop("command")]
     try:
-        endpoints = os.environ.get("SHIFTKV_ENDPOINTS", "").split(",")
-        run_command(shiftkv.Client(endpoints, token=os.environ.get("SHIFTKV_TOKEN")), **arguments)
+        run_command(create_client(os.environ.get("SHIFTKV_TOKEN")), **arguments)
     except (shiftkv.ShiftKVError, OSError, ValueError) as error:
         sys.exit(f"{type(error).__name__}: {error}")
 

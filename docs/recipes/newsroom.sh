@@ -4,6 +4,11 @@ set -euo pipefail
 shopt -s inherit_errexit
 
 readonly MAX_ATTEMPT_COUNT=12 MAX_CONFLICT_COUNT=20
+# A sequence of the tokens of RFC 8259. jq checks their order, but also parses tokens that readers reject, such as NaN and 01.
+readonly JSON_PATTERN='(?x) \A (?: [\x20\t\n\r\[\]{}:,]
+	| (?: true | false | null | -? (?: 0 | [1-9][0-9]*) (?: \. [0-9]+)? (?: [eE] [+-]? [0-9]+)?) (?! [\w.+-])
+	| " (?: [^"\\\x00-\x1f]++ | \\ ["\\/bfnrt] | \\ u [0-9A-Fa-f]{4})*+ "
+)*+ \z'
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
@@ -18,62 +23,112 @@ create_write_id() {
 	printf %08x-%04x-7%s-8%s-%s $((time_ms >> 16)) $((time_ms & 65535)) "${random_hex:0:3}" "${random_hex:3:3}" "${random_hex:6}"
 }
 
-# Usage: send_request KEY CURL_OPTION... Sets status, problem and etag, and stores the body in $work_directory/response.
-send_request() {
-	local key=$1 attempt_index request_id fields binding size received_size retry_after mark=()
-	local first_index=$((RANDOM % ${#endpoints[@]}))
-	local format='%header{shiftkv-cluster-id} %header{shiftkv-request-id}|%header{shiftkv-size}|%{size_download}'
+# Usage: set_endpoints COMMA_SEPARATED_URLS
+set_endpoints() {
+	local url
+	IFS=, read -ra endpoints <<<"${1:?}"
+	for url in "${endpoints[@]}"; do
+		[[ $url =~ ^(https://.*[^/]|http://127\.0\.0\.1:[0-9]+)$ ]] || exit_with_error "endpoint $url must use https or 127.0.0.1, with no final /"
+	done
+}
+
+# Usage: send_attempt URL CLUSTER_ID CURL_OPTION... Fails unless a node has completely answered this request.
+# Sets status, problem, etag, retry_after and node_cluster_id, and stores the body in $work_directory/response.
+send_attempt() {
+	local request_id fields received_id size received_size
+	local format='%header{shiftkv-cluster-id}|%header{shiftkv-request-id}|%header{shiftkv-size}|%{size_download}'
 	format+='|%{http_code}|%header{shiftkv-problem}|%header{etag}|%header{retry-after}'
+	request_id=$(openssl rand -hex 8)
+	fields=$(curl --silent --show-error --globoff --max-time 3 --output "$work_directory/response" --write-out "$format" \
+		-H "Shiftkv-Cluster-Id: $2" -H "Shiftkv-Request-Id: $request_id" "${@:3}" "$1") || fields=
+	IFS='|' read -r node_cluster_id received_id size received_size status problem etag retry_after <<<"$fields"
+	problem=${problem#urn:shiftkv:problem:} etag=${etag#W/}
+	[[ $received_id == "$request_id" && $size == "$received_size" && ($node_cluster_id == "$2" || $status == 421) ]]
+}
+
+# Usage: adopt_successor URL NODE_CLUSTER_ID. Changes cluster_id if the node's endpoint list is that of a successor.
+adopt_successor() {
+	local successor_id status problem
+	send_attempt "$1/v1/endpoints?format=compact" "$2" && [[ $status == 200 ]] || return 0
+	successor_id=$(jq -r --arg id "$cluster_id" 'select(any(.predecessors[]?; . == $id)).cluster_id' "$work_directory/response")
+	[[ $successor_id ]] || return 0
+	# URLs that lead to the successor stay, because they may be those of a proxy.
+	if [[ $successor_id != "$2" ]]; then
+		send_attempt "$1/v1/endpoints" "$2" && [[ $status == 200 ]] || return 0
+		set_endpoints "$(jq -r '.endpoints | join(",")' "$work_directory/response")"
+	fi
+	cluster_id=$successor_id
+}
+
+# Usage: send_request QUERY CURL_OPTION... Calls send_attempt for one node after another until one gives a final response.
+send_request() {
+	local attempt_index url mark=() first_index=$RANDOM
 	for ((attempt_index = 0; attempt_index < MAX_ATTEMPT_COUNT; attempt_index++)); do
-		request_id=$(openssl rand -hex 8)
-		fields=$(curl --silent --show-error --globoff --max-time 3 --output "$work_directory/response" --write-out "$format" \
-			-H "Shiftkv-Cluster-Id: $cluster_id" -H "Shiftkv-Request-Id: $request_id" "${mark[@]}" "${@:2}" \
-			"${endpoints[(first_index + attempt_index) % ${#endpoints[@]}]}/v1/kv?key=$key") || fields=
-		IFS='|' read -r binding size received_size status problem etag retry_after <<<"$fields"
-		problem=${problem#urn:shiftkv:problem:} etag=${etag#W/}
-		if [[ $binding == "$cluster_id $request_id" && $size == "$received_size" ]]; then
+		url=${endpoints[(first_index + attempt_index) % ${#endpoints[@]}]}
+		if send_attempt "$url/v1/kv?$1" "$cluster_id" "${mark[@]}" "${@:2}"; then
 			case $status:$problem in
-			408:* | 421:* | 429:* | *:size-mismatch | *:unknown-path) ;;
-			200:* | 4??:?*) return ;;
+			421:*) adopt_successor "$url" "$node_cluster_id" ;;
+			408:* | 429:* | *:size-mismatch | *:unknown-path) ;;
+			200:* | 4??:?*) return 0 ;;
 			esac
 		fi
 		mark=(-H "Shiftkv-Attempt: retry")
 		[[ $retry_after =~ ^[0-9]+$ ]] || retry_after=0.1
 		sleep "$retry_after"
 	done
-	exit_with_error "no node answered for $key, so the outcome of a write is unknown: repeat the command"
+	exit_with_error "no node answered $1 (last status: ${status:-none} $problem), so the outcome of a write is unknown: repeat the command"
 }
 
-# Usage: put_value KEY CURL_OPTION... Stores $work_directory/value, and sets outcome to saved or conflict.
+# Usage: read_value KEY. Sets condition to a header that holds until the key changes. status is 404 for an absent key.
+read_value() {
+	send_request "key=$1"
+	case $status:$problem in
+	200:) condition="If-Match: ${etag:?}" ;;
+	404:not-found) condition='If-None-Match: *' ;;
+	*) exit_with_error "cannot read $1: $(<"$work_directory/response")" ;;
+	esac
+}
+
+# Usage: put_value KEY. Stores $work_directory/value under $condition, and sets outcome to saved, conflict or forbidden.
 put_value() {
 	local write_id
 	write_id=$(create_write_id)
 	# The token is in a file, because other users can see a program's arguments.
 	echo "Authorization: Bearer $SHIFTKV_TOKEN" >"$work_directory/authorization"
-	send_request "$@" -X PUT --data-binary "@$work_directory/value" -H "@$work_directory/authorization" \
-		-H "Shiftkv-Write-Id: $write_id" -H "Shiftkv-Size: $(($(wc -c <"$work_directory/value")))"
+	send_request "write_id=$write_id&key=$1" -X PUT --data-binary "@$work_directory/value" -H "@$work_directory/authorization" \
+		-H "$condition" -H "Shiftkv-Size: $(($(wc -c <"$work_directory/value")))"
+	write_error="the write of $1 is not known to be saved: $(<"$work_directory/response")"
 	case $status:$(jq -r --arg id "$write_id" 'select(.write_id == $id).outcome' "$work_directory/response") in
 	200:saved) outcome=saved ;;
 	412:failed) outcome=conflict ;;
-	*) exit_with_error "the write of $1 is not known to be saved: $(<"$work_directory/response")" ;;
+	403:*) outcome=forbidden ;;
+	*) exit_with_error "$write_error" ;;
 	esac
+}
+
+# Usage: replace_value KEY. The write is conditional, so that it cannot arrive late and undo a later one.
+# It is sent even if the value is unchanged, because the new version excludes the delayed writes of earlier jobs.
+replace_value() {
+	read_value "$1"
+	put_value "$1"
+	[[ $outcome != saved ]] || return 0
+	# An earlier run of this job may have saved the value, which a create-only token cannot replace.
+	read_value "$1"
+	[[ $status == 200 && $(<"$work_directory/response") == "$(<"$work_directory/value")" ]] || exit_with_error "$write_error"
 }
 
 # Usage: add_to_list KEY FIELD_NAME JSON_ELEMENT. Appends the element unless it is there, and keeps concurrent changes.
 add_to_list() {
-	local conflict_count condition is_present jq_arguments=(-c --arg field "$2" --argjson element "$3")
+	local conflict_count is_present jq_arguments=(-c --arg field "$2" --argjson element "$3")
 	for ((conflict_count = 0; conflict_count < MAX_CONFLICT_COUNT; conflict_count++)); do
-		send_request "$1"
-		case $status:$problem in
-		200:) condition="If-Match: ${etag:?}" ;;
-		404:not-found) condition='If-None-Match: *' && echo "{\"$2\": []}" >"$work_directory/response" ;;
-		*) exit_with_error "cannot read $1: $(<"$work_directory/response")" ;;
-		esac
+		read_value "$1"
+		[[ $status == 200 ]] || echo "{\"$2\": []}" >"$work_directory/response"
 		is_present=$(jq "${jq_arguments[@]}" --null-input 'input | any(.[$field][]; . == $element)' "$work_directory/response")
 		[[ $is_present == false ]] || return 0
 		jq "${jq_arguments[@]}" '.[$field] += [$element]' "$work_directory/response" >"$work_directory/value"
-		put_value "$1" -H "$condition"
-		[[ $outcome == conflict ]] || return 0
+		put_value "$1"
+		[[ $outcome != saved ]] || return 0
+		[[ $outcome == conflict ]] || exit_with_error "$write_error"
 	done
 	exit_with_error "$1 changed during each of $MAX_CONFLICT_COUNT updates"
 }
@@ -96,22 +151,20 @@ publish_manifest() {
 	# The signature covers the key, so that a valid manifest cannot be copied to another article.
 	iconv -f UTF-8 -t UTF-8 <"$4" >"$work_directory/payload" || exit_with_error "$4 must be UTF-8"
 	# The payload stays text, because jq rounds large numbers. Only jq would escape U+007F in the signed message.
-	jq -cj --null-input --arg key "$key" --rawfile text "$work_directory/payload" '
-		($text | ltrimstr("\ufeff") | split("\u007f") | join("\\u007f")) as $payload | $payload | fromjson | ["manifest-v1", $key, $payload]
-	' >"$work_directory/message"
+	jq -ej --null-input --arg key "$key" --arg pattern "$JSON_PATTERN" --rawfile text "$work_directory/payload" '
+		$text | ltrimstr("\ufeff") | select(test($pattern) and (fromjson | true))
+		| split("\u007f") | map(tojson[1:-1]) | join("\u007f") | "[\"manifest-v1\",\"\($key)\",\"\(.)\"]"
+	' >"$work_directory/message" || exit_with_error "$4 must be JSON"
 	signature=$(openssl pkeyutl -sign -rawin -inkey "$3" -in "$work_directory/message" | openssl base64 -A)
-	jq -c --arg signature "$signature" '{payload: .[2], $signature}' "$work_directory/message" >"$work_directory/value"
+	jq -cj --arg signature "$signature" '{payload: .[2], $signature}' "$work_directory/message" >"$work_directory/value"
 	# The index changes only once the manifest is saved, so it never lists an absent one.
-	put_value "$key"
-	add_to_list "newsrooms/$1/index" articles "\"$2\""
+	replace_value "$key"
+	SHIFTKV_TOKEN=${SHIFTKV_INDEX_TOKEN:-$SHIFTKV_TOKEN} add_to_list "newsrooms/$1/index" articles "\"$2\""
 }
 
 [[ ${SHIFTKV_TOKEN:-} =~ ^skv_([0-9a-f]{32})_ ]] || exit_with_error "SHIFTKV_TOKEN must be a token that starts with skv_"
 cluster_id=${BASH_REMATCH[1]}
-IFS=, read -ra endpoints <<<"${SHIFTKV_ENDPOINTS:?}"
-for url in "${endpoints[@]}"; do
-	[[ $url =~ ^(https://.*[^/]|http://127\.0\.0\.1:[0-9]+)$ ]] || exit_with_error "endpoint $url must use https or 127.0.0.1, with no final /"
-done
+set_endpoints "${SHIFTKV_ENDPOINTS:?}"
 
 name_pattern='^[A-Za-z0-9._-]+$'
 if [[ $# == 3 && $1 == add-key && $2 =~ $name_pattern ]]; then

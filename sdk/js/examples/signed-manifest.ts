@@ -20,8 +20,9 @@ export const formatKeyRecordKey = (newsroom: string) => `keys/${newsroom}/signin
 export const formatIndexKey = (newsroom: string) => `newsrooms/${newsroom}/index`;
 export const formatManifestKey = (newsroom: string, article: string) => `newsrooms/${newsroom}/manifests/${article}`;
 
+/** Store the private key, with `crypto.subtle.exportKey("pkcs8", privateKey)`, before the call of `addSigningKey`. */
 export const generateKeyPair = () =>
-  crypto.subtle.generateKey(ALGORITHM, false, ["sign", "verify"]) as Promise<CryptoKeyPair>;
+  crypto.subtle.generateKey(ALGORITHM, true, ["sign", "verify"]) as Promise<CryptoKeyPair>;
 
 /** Registers the first key, or rotates to a new one. Earlier keys stay in the record, so their manifests still verify. */
 export async function addSigningKey(client: Client, newsroom: string, publicKey: CryptoKey): Promise<void> {
@@ -29,21 +30,25 @@ export async function addSigningKey(client: Client, newsroom: string, publicKey:
   await addToList(client, formatKeyRecordKey(newsroom), "keys", { kty, crv, x });
 }
 
-/** Signs and stores `manifest`, lists it in the index, and returns its version. Repeat it after any error. */
+/**
+ * Signs and stores `manifest`, lists it in the index, and returns its version. Repeat it after any error.
+ * If the token of `client` is create-only, `indexClient` needs one that may overwrite the index.
+ */
 export async function publishManifest(
   client: Client,
   privateKey: CryptoKey,
   newsroom: string,
   article: string,
   manifest: Manifest,
+  indexClient: Client = client,
 ): Promise<bigint> {
   const key = formatManifestKey(newsroom, article);
   const payload = JSON.stringify(manifest);
   const signature = new Uint8Array(await crypto.subtle.sign(ALGORITHM, privateKey, encodeSignedMessage(key, payload)));
   const signed: SignedManifest = { payload, signature: btoa(String.fromCharCode(...signature)) };
   // The index changes only once the manifest is saved, so it never lists an absent one.
-  const { version } = await client.put(key, JSON.stringify(signed));
-  await addToList(client, formatIndexKey(newsroom), "articles", article);
+  const version = await replaceValue(client, key, JSON.stringify(signed));
+  await addToList(indexClient, formatIndexKey(newsroom), "articles", article);
   return version;
 }
 
@@ -62,6 +67,25 @@ export async function readVerifiedManifest(client: Client, newsroom: string, art
     }
   }
   throw new Error(`the signature of ${key} does not match the key record of ${newsroom}`);
+}
+
+/**
+ * The write is conditional, so that it cannot arrive late and undo a later one.
+ * It is sent even if `value` is unchanged, because the new version excludes the delayed writes of earlier jobs.
+ */
+async function replaceValue(client: Client, key: string, value: string): Promise<bigint> {
+  const item = await client.get(key);
+  try {
+    return (await client.put(key, value, item ? { ifVersion: item.version } : { ifAbsent: true })).version;
+  } catch (error) {
+    // An earlier run of this job may have saved `value`, which a create-only token cannot replace.
+    const isRefused = error instanceof WriteError && ["precondition-failed", "forbidden"].includes(error.code);
+    const stored = isRefused ? await client.get(key) : undefined;
+    if (!stored || new TextDecoder().decode(stored.value) !== value) {
+      throw error;
+    }
+    return stored.version;
+  }
 }
 
 /** Appends `element` to a list in the JSON object at `key`, unless it is there, and keeps concurrent changes. */

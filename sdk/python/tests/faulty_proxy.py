@@ -27,7 +27,8 @@ class Exchange:
 
     def forward_request(self):
         with contextlib.closing(http.client.HTTPConnection(urlsplit(self.upstream_url).netloc, timeout=20)) as upstream:
-            upstream.request(self.method, self.target, self.body, self.headers | {"Content-Length": len(self.body)})
+            headers = {name.title(): value for name, value in self.headers.items()}
+            upstream.request(self.method, self.target, self.body, headers | {"Content-Length": len(self.body)})
             response = upstream.getresponse()
             return Response(response.status, dict(response.getheaders()), response.read())
 

@@ -137,10 +137,10 @@ class ProgramChecks:
                 response.headers | {"Shiftkv-Request-Id": "other", "Shiftkv-Size": "18", "ETag": '"1"'},
                 b'{"articles":["a"]}',
             )
-            return {1: None, 3: stale_index}.get(len(exchanges), response)
+            return {2: None, 4: stale_index}.get(len(exchanges), response)
 
         self.run_command(*self.format_publish_command("a"), urls=self.start_proxy(inject_faults))
-        write_ids = [sent.headers.get("Shiftkv-Write-Id") or sent.headers["Idempotency-Key"] for sent in exchanges[:2]]
+        write_ids = [re.search("write_id=([^&]+)", sent.target)[1] for sent in exchanges[1:3]]
         self.assertEqual(write_ids[0], write_ids[1])
         self.assertEqual(self.get_articles(), ["a"])
 
