@@ -15,9 +15,14 @@ security: []
 
 paths:
   /v1/kv:
+    description: The query parameters must have the order request_id, attempt, known_version, write_id, key.
     parameters:
       - {$ref: "#/components/parameters/ClusterID"}
       - {$ref: "#/components/parameters/RequestID"}
+      - {$ref: "#/components/parameters/QueryRequestID"}
+      - {$ref: "#/components/parameters/QueryAttempt"}
+      - {name: known_version, in: query, schema: {$ref: "#/components/schemas/Version"}, description: "A further entity tag of If-None-Match."}
+      - {name: write_id, in: query, schema: {$ref: "#/components/schemas/UUID"}, description: "The ID of a PUT or DELETE. It overrides both headers, which a proxy may remove."}
       - {name: key, in: query, required: true, schema: {type: string}, description: "1 to 1,024 bytes."}
       - {$ref: "#/components/parameters/IfMatch"}
       - {$ref: "#/components/parameters/IfNoneMatch"}
@@ -204,6 +209,8 @@ paths:
         default: {$ref: "#/components/responses/OtherProblem"}
   /v1/batch:
     parameters:
+      - {$ref: "#/components/parameters/QueryRequestID"}
+      - {$ref: "#/components/parameters/QueryAttempt"}
       - {$ref: "#/components/parameters/ClusterID"}
       - {$ref: "#/components/parameters/RequestID"}
     get:
@@ -222,6 +229,8 @@ paths:
         default: {$ref: "#/components/responses/OtherProblem"}
   /v1/watch:
     parameters:
+      - {$ref: "#/components/parameters/QueryRequestID"}
+      - {$ref: "#/components/parameters/QueryAttempt"}
       - {$ref: "#/components/parameters/ClusterID"}
       - {$ref: "#/components/parameters/RequestID"}
     get:
@@ -704,12 +713,14 @@ components:
     ClusterID: {name: Shiftkv-Cluster-Id, in: header, schema: {$ref: "#/components/schemas/ClusterID"}, description: "A node of another cluster answers 421."}
     RequestID: {name: Shiftkv-Request-Id, in: header, schema: {type: string}, description: "Random for each attempt. The response repeats it."}
     Attempt: {name: Shiftkv-Attempt, in: header, schema: {type: string, enum: [hedge, retry]}, description: "Marks a repeated read."}
+    QueryRequestID: {name: request_id, in: query, schema: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}, description: "Overrides Shiftkv-Request-Id. It must start the query."}
+    QueryAttempt: {name: attempt, in: query, schema: {type: string, enum: [hedge, retry]}, description: "Overrides Shiftkv-Attempt. Only request_id may precede it."}
     Size: {name: Shiftkv-Size, in: header, schema: {type: integer}, description: "The body's length, which exposes a truncation."}
     IfMatch: {name: If-Match, in: header, schema: {type: string}, description: "* or up to 16 entity tags."}
     IfNoneMatch: {name: If-None-Match, in: header, schema: {type: string}, description: "* or up to 16 entity tags."}
     IdempotencyKey: {name: Idempotency-Key, in: header, schema: {$ref: "#/components/schemas/UUID"}, description: "The write ID, which all attempts of a write share."}
     AllowRecreation: {name: Shiftkv-Allow-Recreation, in: header, schema: {type: boolean}, description: "Deletes a key that a create-only token covers, which is otherwise a 403. That token can then create the key again."}
-    WriteID: {name: Shiftkv-Write-Id, in: header, schema: {$ref: "#/components/schemas/UUID"}, description: "Overrides Idempotency-Key. Behind a proxy that may remove both, start the query with write_id instead."}
+    WriteID: {name: Shiftkv-Write-Id, in: header, schema: {$ref: "#/components/schemas/UUID"}, description: "Overrides Idempotency-Key. Prefer the parameter write_id of /v1/kv, because a proxy may remove both."}
     Prefix: {name: prefix, in: query, schema: {type: string}, description: "Is intersected with the token's prefix."}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1}, description: "A page has at most 1,000 keys."}
     Start: {name: start, in: query, schema: {type: string}, description: "From the previous page."}

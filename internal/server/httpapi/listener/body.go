@@ -48,9 +48,10 @@ func (request *Request) ReadBody(limit int) ([]byte, *publicapi.Problem) {
 }
 
 // CheckLengthIsDeclared refuses a value or import entries of unknown length, because their prefixes are valid too. curl and
-// haproxy send a regular end of the body when they abort an upload.
+// haproxy send a regular end of the body when they abort an upload. A request with no length header has no body, so it would
+// store an empty value.
 func (request *Request) CheckLengthIsDeclared() *publicapi.Problem {
-	if request.ContentLength >= 0 {
+	if length, _ := request.Headers.GetHeader("Content-Length"); request.ContentLength > 0 || request.ContentLength == 0 && len(length) > 0 {
 		return nil
 	}
 	_, hasSize := request.Headers.GetHeader(publicapi.SizeHeader)

@@ -46,7 +46,7 @@ func runDirect(t *testing.T, test func(*directFixture)) {
 
 func (f *directFixture) newRequest(client int, method, key string, headers ...string) *listener.Request {
 	connection := f.table.Add(&apitest.FakeSocket{Remote: fmt.Sprintf("10.0.%d.%d", client/256, client%256)}, time.Now())
-	fields := http.Header{}
+	fields := http.Header{"Content-Length": {"0"}}
 	for _, header := range headers {
 		name, value, _ := strings.Cut(header, ": ")
 		fields.Add(name, value)

@@ -21,6 +21,7 @@ func (handler *Handler) serveWrite(request *listener.Request, pathSuffix, query 
 		return newWriteProblemResponse(problem, getEchoedWriteID(request), api.OutcomeFailed)
 	}
 	write, token, problem := handler.checkWrite(request, pathSuffix, query)
+	problem = cmp.Or(problem, checkWriteIDIsPresent(request, id))
 	if problem == nil && request.IsBodyWithheld {
 		return listener.Response{Status: http.StatusContinue}
 	}

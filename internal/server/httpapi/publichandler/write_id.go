@@ -49,6 +49,16 @@ func parseWriteIDHeader(request *listener.Request) (wire.WriteID, *publicapi.Pro
 	return id, problem
 }
 
+// checkWriteIDIsPresent refuses a write with a cluster ID and a zero id. Its sender follows the rules for a client, which
+// give each write an ID, so a proxy has removed that. If the write were saved, the ID would resolve as failed.
+func checkWriteIDIsPresent(request *listener.Request, id wire.WriteID) *publicapi.Problem {
+	if _, isBound := request.Headers.GetHeader(publicapi.ClusterIDHeader); !isBound || id != (wire.WriteID{}) {
+		return nil
+	}
+	return publicapi.ErrWriteIDRequired.WithDetail("the request has %s, but no write ID, which a proxy may have removed; send it in the URL, as in %s?write_id=UUID&key=KEY",
+		publicapi.ClusterIDHeader, publicapi.KeyValuePath)
+}
+
 // formatWriteID returns an empty string for the zero ID.
 func formatWriteID(id wire.WriteID) string {
 	if id == (wire.WriteID{}) {
