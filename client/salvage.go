@@ -15,7 +15,7 @@ import (
 type SalvageStep = publicapi.SalvageResponse
 
 // SalvagePage prepares the index page that covers start for the imports of the restore in generation, which drops a
-// lost page. With generation zero it only reports a lost page. It needs the roles admin and write.
+// lost page. With generation zero it only reports a lost page. It needs the role admin.
 func (client *Client) SalvagePage(ctx context.Context, shard int, start string, generation uint64) (step SalvageStep, err error) {
 	method, query := http.MethodGet, url.Values{"shard": {strconv.Itoa(shard)}, "start": {start}}
 	hedgeDelay := bulkHedgeDelay

@@ -75,8 +75,9 @@ type watchedKey struct {
 	pending *Change
 }
 
-// Watch follows keys until Close, with one connection for up to 32 of them. The first Update has the state of every
-// key, except those whose entry in knownVersions is still current. knownVersions may be nil.
+// Watch follows keys until Close, with one connection for up to 32 of them. The Updates up to the first with
+// StatusCurrent have the state of every key, except those whose entry in knownVersions is still current.
+// knownVersions may be nil.
 func (client *Client) Watch(keys []string, knownVersions map[string]uint64) (*Watch, error) {
 	watch := &Watch{client: client, wakeups: make(chan struct{}, 1), clock: suspensionClock{origin: time.Now()}}
 	watch.ctx, watch.cancel = context.WithCancel(client.lifetime)

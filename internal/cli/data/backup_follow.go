@@ -53,7 +53,8 @@ The archive has a base, which is a full backup, and every later change with its 
 "backup undo" and "backup restore --time" read it, also while this command runs.
 
 It can be killed at any time, and continues where it stopped. If it was stopped for longer than the cluster keeps
-changes, it records the gap and writes a new base. It retries after every error but a refused token.`,
+changes, it records the gap and writes a new base. It retries after every error but a refused token and a
+successor cluster, for which it exits with 1.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addBulkFlags(command)

@@ -23,7 +23,8 @@ func newClusterExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export",
 		Short: "Print a cluster file with the current roster",
-		Long: `Print a cluster file with the current roster. It holds no secret.
+		Long: `Print a cluster file with the current roster. It holds no key or token. Keep it among operators all the same:
+its holder can forge the beacons that delay the recovery of a cluster of under 10 nodes.
 
 A node needs it to join, and after it was down while its peers replaced their keys.`,
 	}

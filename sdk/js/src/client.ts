@@ -59,8 +59,9 @@ export class Client {
   }
 
   /**
-   * Follows `keys` until the watch is closed, with one request for up to 32 of them. The first update has the state of
-   * every key whose known version is not current. Throws a `ShiftKVError` for an invalid key or version.
+   * Follows `keys` until the watch is closed, with one request for up to 32 of them. The updates up to the first
+   * `current` one have the state of every key whose known version is not current.
+   * Throws a `ShiftKVError` for an invalid key or version.
    */
   watch(keys: readonly string[], options?: WatchOptions): Watch<string>;
   watch(keys: readonly Key[], options?: WatchOptions): Watch;

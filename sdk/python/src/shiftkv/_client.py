@@ -74,7 +74,8 @@ class Client:
     def watch(self, keys: Iterable[KeyType], *, known_versions: Mapping[KeyType, int] | None = None) -> Watch[KeyType]:
         """Follow `keys` until the watch is closed, with one connection for up to 32 of them.
 
-        The first update has the state of every key, except those whose entry in `known_versions` is still current.
+        The updates up to the first current one have the state of every key, except those whose entry in
+        `known_versions` is still current.
         """
         watch: Watch[KeyType] = Watch(self._binding)
         watch.set_keys(keys, known_versions=known_versions)
