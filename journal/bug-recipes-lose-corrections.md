@@ -22,3 +22,4 @@
 **Cost.** One more read for each job. Of two concurrent jobs with different manifests for one article, one now fails. `newsroom.py` no longer reads UTF-16.
 
 **Tests.** `sdk/python/tests/test_recipe_outcomes.py` runs one table in all four languages. `sdk/js/test/signed-manifest.test.ts` exports the key.
+The first script's fault now stops a job at its read, before any write. So the table delays the write itself, and delivers it after the correction.
