@@ -49,6 +49,7 @@ func (t *Tracker) measurePeriodically() {
 			if !t.isMeasured || age >= delay || mayHaveStepped {
 				t.measurePeriodically()
 			} else {
+				t.probePeerClock()
 				t.clock.RunAfter(checkInterval, measureIfDue)
 			}
 		}
@@ -92,7 +93,7 @@ func (t *Tracker) RequireApproximateTime(done func(wire.Timestamp, error)) {
 			done(0, api.ErrNoClusterTime)
 		}
 	}
-	if t.HasApproximateTime() {
+	if t.RecordTimeUse(); t.HasApproximateTime() {
 		finish(0, nil)
 	} else {
 		t.MeasureClusterTime(finish)

@@ -43,6 +43,11 @@ type Tracker struct {
 	// confirmationWaiters is empty unless a confirmation is running. None starts before nextConfirmationAt.
 	confirmationWaiters []func(isMeasured bool)
 	nextConfirmationAt  time.Duration
+	// peerLeads has the leads of the peers' clocks that a measurement has refuted, and isCheckingLead is set during one.
+	peerLeads      map[wire.NodeID]time.Duration
+	isCheckingLead bool
+	// isTimeInUse is set from RecordTimeUse until the next probe.
+	isTimeInUse bool
 	// slotCorrection is that of GetSlotTimestamp.
 	slotCorrection time.Duration
 	// hasLoggedClockError is set from the warning about a wrong wall clock until the clock is correct.
@@ -51,7 +56,7 @@ type Tracker struct {
 
 // NewTracker returns a tracker that has no cluster time. StartClockMeasurements starts it.
 func NewTracker(environment env.Env) *Tracker {
-	return &Tracker{clock: environment.Clock, random: environment.Random, logger: environment.Logger}
+	return &Tracker{clock: environment.Clock, random: environment.Random, logger: environment.Logger, peerLeads: map[wire.NodeID]time.Duration{}}
 }
 
 // HasClusterTime reports whether this process has measured the cluster time.

@@ -3,15 +3,11 @@ package coordinator
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
-
-// maxCurrentIDAge leaves the result of a write 15 minutes of the retention, and one for its commit. An older ID needs IsIDOld.
-const maxCurrentIDAge = 3 * time.Minute
 
 // drawWriteID returns a random ID with the cluster time.
 func (c *Coordinator) drawWriteID() (id wire.WriteID) {
@@ -80,13 +76,13 @@ func (c *Coordinator) CheckWriteIDs(ids ...wire.WriteID) error {
 
 // isIDOld holds unless id is certainly current, because a late result only lasts longer.
 func (c *Coordinator) isIDOld(id wire.WriteID) bool {
-	return id.GetTimestamp().Add(maxCurrentIDAge) < c.endpoint.GetTimeBounds().Upper
+	return id.GetTimestamp().Add(index.MaxCurrentIDAge) < c.endpoint.GetTimeBounds().Upper
 }
 
 // computeRetentionEnd returns wire.Write.RetainedUntil for id. Only a lagging write ID floor admits an ID that needs one.
 func (c *Coordinator) computeRetentionEnd(id wire.WriteID) wire.Timestamp {
-	if now := c.endpoint.GetRecordedTime(); id.GetTimestamp().Add(index.DefaultResultRetention+maxCurrentIDAge) < now {
-		return now.Add(index.DefaultResultRetention - maxCurrentIDAge)
+	if now := c.endpoint.GetRecordedTime(); id.GetTimestamp().Add(index.DefaultResultRetention+index.MaxCurrentIDAge) < now {
+		return now.Add(index.DefaultResultRetention - index.MaxCurrentIDAge)
 	}
 	return 0
 }

@@ -203,10 +203,26 @@ func (c *Catalog) Authorize(hash wire.Digest, roles wire.Roles) (token wire.Toke
 	if token.Roles&roles == 0 {
 		return wire.Token{}, api.ErrForbidden
 	}
-	if token.ExpiresAt != 0 && token.ExpiresAt <= bounds.Upper {
+	if token.ExpiresAt == 0 {
+		return token, nil
+	}
+	if c.endpoint.RecordTimeUse(); token.ExpiresAt <= bounds.Upper {
 		return wire.Token{}, &api.UnverifiedExpiryError{Token: token}
 	}
 	return token, nil
+}
+
+// HasTokenExpired reports whether the catalog has tokens with tag, and all of them had expired at now.
+func (c *Catalog) HasTokenExpired(tag wire.TokenTag, now wire.Timestamp) bool {
+	hasExpired, hasValid := false, false
+	c.visitRecords(string(binary.BigEndian.AppendUint64([]byte(tokenKeyPrefix), uint64(tag))), func(record wire.Record) {
+		var token wire.Token
+		if decodeRecord(record, &token) {
+			isExpired := token.ExpiresAt != 0 && token.ExpiresAt <= now
+			hasExpired, hasValid = hasExpired || isExpired, hasValid || !isExpired
+		}
+	})
+	return hasExpired && !hasValid
 }
 
 // GetSnapshot takes constant time: the snapshot shares the records copy-on-write, and decodes tokens on demand.

@@ -73,6 +73,9 @@ func (s *State) expireRestoredResult(recorded wire.WriteRecord) wire.WriteRecord
 	return recorded
 }
 
+// MaxCurrentIDAge leaves the result of a write 15 minutes of the retention, and one for its commit. An older ID needs IsIDOld.
+const MaxCurrentIDAge = 3 * time.Minute
+
 // minCancelledIDAge is the age of an ID from which ShardMetadata.CancelledIDTime may pass it. That fails other unfinished
 // writes too, so it must exceed the time for which a client waits.
 const minCancelledIDAge = 3 * time.Minute

@@ -100,11 +100,12 @@ func (w *WriteGuard) startLeadTimer(ids []wire.WriteID, waiter leadWaiter, delay
 
 // RecordWriteIDLead succeeds once the catalog covers the lead of ids over the cluster time.
 func (w *WriteGuard) RecordWriteIDLead(ids []wire.WriteID, done func(error)) {
-	if w.endpoint.HasClusterTime() || w.isWaiterCovered(leadWaiter{lead: w.computeLead(ids)}) {
+	if lead := w.computeLead(ids); w.isWaiterCovered(leadWaiter{lead: lead}) || w.endpoint.HasClusterTime() && lead <= maxLeadDelay {
 		w.recordLead(ids, done)
 		return
 	}
-	// The lower bound may be far behind. Its error would be recorded as a lead, and so delay every later reset.
+	// The time may be far behind, also after a pause of both clocks. Its error would refuse ids for good, or be recorded as
+	// a lead, and so delay every later reset.
 	if w.measurementWaiters = append(w.measurementWaiters, func() { w.recordLead(ids, done) }); len(w.measurementWaiters) == 1 {
 		w.endpoint.MeasureClusterTime(func(wire.Timestamp, error) {
 			waiters := w.measurementWaiters

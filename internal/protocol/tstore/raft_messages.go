@@ -70,6 +70,7 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 	if g.divergence.detectDivergence(received.Applied) {
 		return
 	}
+	g.endpoint.ObservePeerClock(g.nodes[sender], received.SentAt)
 	kind := pb.MessageType(received.Type)
 	if raft.IsResponseMsg(kind) {
 		g.prober.recordReply(sender)
