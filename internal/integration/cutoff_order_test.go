@@ -29,7 +29,7 @@ func TestOffboardingDoesNotTrustPlacementTimes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	requirePut(t, c.getURL(0), c.token, "key", strings.Repeat("v", 8000))
-	c.requireContinuedPolling("offboard --no-tokens", `("(oldest_placement|group_drawn)_at":)"\d{4}`, `${1}"2200`)
+	c.requireContinuedPolling("offboard --keep-own-token --no-tokens", `("(oldest_placement|group_drawn)_at":)"\d{4}`, `${1}"2200`)
 }
 
 func TestRelocationWaitIgnoresAMemberWithStaleSettings(t *testing.T) {

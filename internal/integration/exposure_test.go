@@ -76,5 +76,5 @@ func TestLaterRelayoutsDoNotStarveAnOffboarding(t *testing.T) {
 		}
 		return request.sendTo(c, 0)
 	})
-	requireContains(t, c.startCommandAt(urls, c.token, "offboard --no-tokens").requireExit(t, 0, ""), "Nothing is where it was")
+	requireContains(t, c.startCommandAt(urls, c.token, "offboard --keep-own-token --no-tokens").requireExit(t, 0, ""), "Nothing is where it was")
 }

@@ -16,15 +16,6 @@ func getViolation(isViolated bool, description string) error {
 	return nil
 }
 
-func TestOffboardingEndsAccessThroughAColleaguesToken(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	c.createToken(c.token, "contractor")
-	child := c.createToken(c.createToken(c.token, "colleague"), "deploy-bot")
-	c.runCommand("offboard --holder contractor")
-	knownbug.ExpectFailure(t, "bug-copied-token-survives-offboard", getViolation(c.isTokenValid(child), "the child of the copied token is valid"))
-}
-
 func TestKeyOfAStoppedNodeIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
@@ -43,7 +34,7 @@ func TestOldKeyOfAnAddedNodeIsRefused(t *testing.T) {
 	c := startCluster(t, 3)
 	nodeFile := c.writeFile("new.yaml", c.initializeNode(3))
 	oldKey := c.getPublicKey(3)
-	c.runCommand("offboard --no-tokens")
+	c.runCommand("offboard --keep-own-token --no-tokens")
 	c.runCommand("node add", nodeFile, "--output", c.getPath("cluster.yaml"))
 	isAccepted := slices.Contains(c.getRosterEntry(3).PublicKeys, oldKey)
 	knownbug.ExpectFailure(t, "bug-added-node-has-old-key", getViolation(isAccepted, "peers accept the key of node 3 from before the offboarding"))

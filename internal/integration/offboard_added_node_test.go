@@ -24,7 +24,7 @@ func TestOffboardingFailsWhileANodeThatWasAddedDuringItHasItsOldKey(t *testing.T
 			}
 		}
 		return request.sendTo(c, 0)
-	}), c.token, "offboard --no-tokens")
+	}), c.token, "offboard --keep-own-token --no-tokens")
 	select {
 	case <-rekeyRequested:
 	case <-offboard.exited:
@@ -38,5 +38,5 @@ func TestOffboardingFailsWhileANodeThatWasAddedDuringItHasItsOldKey(t *testing.T
 	c.startNode(3)
 	c.waitUntilReady(3)
 	c.requireKeyReplaced(3, initialKey)
-	requireContains(t, c.runCommand("offboard --no-tokens"), "Nothing is where it was")
+	requireContains(t, c.runCommand("offboard --keep-own-token --no-tokens"), "Nothing is where it was")
 }

@@ -32,6 +32,8 @@ func (c *testCluster) interruptOffboarding(token, flags string, step int32, isSe
 	path := c.getPath(fmt.Sprintf("new-%d-%t.token", step, isServed))
 	if step <= 2 {
 		flags += " --new-token-file " + path
+	} else {
+		flags += " --keep-own-token"
 	}
 	offboard := c.startCommandAt(urls, token, "offboard "+flags)
 	select {
@@ -98,7 +100,7 @@ func TestOffboardingSurvivesAnInterruptionAtEveryStep(t *testing.T) {
 	for step := range int32(actionCount - 1) {
 		interruptAt(step + 1)
 	}
-	offboard := c.startCommandAt(c.startLossyAdminProxy(), token, "offboard --holder contractor --wait-timeout 4m")
+	offboard := c.startCommandAt(c.startLossyAdminProxy(), token, "offboard --keep-own-token --holder contractor --wait-timeout 4m")
 	<-offboard.exited
 	offboard.requireExit(t, 2, "peers still accept the old keys of nodes 9")
 	requireContains(t, offboard.stderr.String(), "Step 4 of 4", "3 of 3 shards are hidden")
@@ -106,7 +108,7 @@ func TestOffboardingSurvivesAnInterruptionAtEveryStep(t *testing.T) {
 
 	requireNoError(t, blockedNode.Signal(syscall.SIGCONT))
 	interruptAt(actionCount)
-	requireContains(t, c.startCommandAt(c.getAdminURL(0), token, "offboard --holder contractor").requireExit(t, 0, ""), "Nothing is where it was")
+	requireContains(t, c.startCommandAt(c.getAdminURL(0), token, "offboard --keep-own-token --holder contractor").requireExit(t, 0, ""), "Nothing is where it was")
 	requireValue(t, c.getURL(0), "key", value)
 }
 

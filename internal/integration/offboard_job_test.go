@@ -12,7 +12,7 @@ func TestRepeatedOffboardingWaitsForItsMove(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.runCommand("token create --role admin --holder contractor")
-	const commandLine = "offboard --holder contractor"
+	const commandLine = "offboard --keep-own-token --holder contractor"
 	getSettings := func() adminapi.Settings {
 		return getAdminDocument[adminapi.Settings](c, c.token, adminapi.SettingsPath)
 	}

@@ -18,7 +18,7 @@ func TestNodeThatMovedWithPeerAddressesNeedsADecision(t *testing.T) {
 	c.waitUntilReady(0)
 	waitUntil(t, "the roster has the new address", func() bool { return c.getRosterEntry(0).Address == address })
 	c.requireListed(true, address)
-	c.runCommand("offboard --no-tokens --keep-node 0")
+	c.runCommand("offboard --keep-own-token --no-tokens --keep-node 0")
 	c.requireListed(false, address)
 }
 
@@ -31,7 +31,7 @@ func TestOffboardingReportsWhatIsIncompleteBeforeItsLastStep(t *testing.T) {
 			return http.StatusBadRequest, nil
 		}
 		return request.sendTo(c, 0)
-	}), c.token, "offboard --no-tokens")
+	}), c.token, "offboard --keep-own-token --no-tokens")
 	<-offboard.exited
 	beforeLastStep, lastStep, _ := strings.Cut(offboard.stderr.String(), "Step 4 of 4")
 	requireContains(t, beforeLastStep, "the offboarding is not complete")

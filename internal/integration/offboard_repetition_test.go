@@ -114,7 +114,7 @@ func TestRepetitionCompletesEachInterruptedOffboarding(t *testing.T) {
 		token = strings.TrimSpace(c.readFile(path))
 		c.requireValidity(true, token)
 		requireNoError(t, blockedNode.command.Process.Signal(syscall.SIGCONT))
-		c.startCommandAt(c.startLossyAdminProxy(), token, "offboard --holder contractor").requireExit(t, 0, "")
+		c.startCommandAt(c.startLossyAdminProxy(), token, "offboard --keep-own-token --holder contractor").requireExit(t, 0, "")
 		c.requireValidity(false, contractor, child)
 		knowledge.requireOutdated(t, c.readInsiderKnowledge(token))
 		requireValue(t, c.getURL(0), "key", value)

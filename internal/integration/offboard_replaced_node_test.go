@@ -36,7 +36,7 @@ func offboardDuringReplacement(t *testing.T, heldPath string) {
 			holdRequest()
 		}
 		return request.sendTo(c, 0)
-	}), c.token, "offboard --no-tokens")
+	}), c.token, "offboard --keep-own-token --no-tokens")
 	select {
 	case <-requestHeld:
 	case <-offboard.exited:

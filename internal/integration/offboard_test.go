@@ -24,10 +24,10 @@ func TestOffboardingSucceedsOnlyAfterEveryDecision(t *testing.T) {
 	requireContains(t, c.runCommand("audit --holder contractor"), "node.add", "succeeded")
 
 	c.startCommand(c.token, "offboard --holder contractor --dry-run").requireExit(t, 0, c.getURL(3))
-	offboard := c.startCommand(c.token, "offboard --holder contractor")
+	offboard := c.startCommand(c.token, "offboard --keep-own-token --holder contractor")
 	if output := offboard.requireExit(t, 2, "need a decision"); strings.Contains(output, "Nothing is where it was") {
 		t.Fatalf("the output reports success:\n%s", output)
 	}
 	requireContains(t, offboard.stderr.String(), unnamedID, c.getURL(3))
-	requireContains(t, c.runCommand("offboard --no-tokens --keep-node 3 --keep-token", unnamedID), "Nothing is where it was")
+	requireContains(t, c.runCommand("offboard --keep-own-token --no-tokens --keep-node 3 --keep-token", unnamedID), "Nothing is where it was")
 }

@@ -16,6 +16,10 @@ type offboardOptions struct {
 	review   adminapi.ReviewRequest
 	relayout adminapi.MaintenanceRequest
 	jobName  string
+	// keepsOwnToken confirms that the person has no copy of the caller's token, or of one that it created.
+	keepsOwnToken bool
+	// revokedRoles selects among the tokens that need a decision.
+	revokedRoles []string
 }
 
 func newOffboardCommand() *cobra.Command {
@@ -24,16 +28,17 @@ func newOffboardCommand() *cobra.Command {
 		Short: "Make everything that a departing person knows useless",
 		Long: `Make everything that a departing person knows useless, in this order:
 
-  1. Revoke every token that they held or issued.
+  1. Revoke every token that they held or issued, and replace yours.
   2. Start to move every group and all data: each --first-prefix first, then the most-read keys.
      List the other tokens and nodes that they may control, each of which needs a decision.
   3. Replace the key of every node, while the data moves.
   4. Move again what was placed under the old keys, and wait until nothing is exposed.
 
+The person may have copied any token, so each one from before needs a decision, and so does your own.
 --dry-run lists the tokens and the decisions, and changes nothing. The exit code is 0 once all of it is
 complete and no decision is open, and otherwise 2. To continue, run it again. Once your token has been
-replaced, do so with the new token and without --new-token-file.`,
-		Example: "  shiftkv offboard --holder contractor --first-prefix keys/ --new-token-file new.token",
+replaced, do so with the new token, and with --keep-own-token instead of --new-token-file.`,
+		Example: "  shiftkv offboard --holder contractor --first-prefix keys/ --new-token-file new.token --revoke-listed admin,metrics,backup",
 	}
 	options := offboardOptions{revokeOptions: addRevokeFlags(command), relayout: adminapi.MaintenanceRequest{Rotate: true, Relocate: true, Pause: new(false)}}
 	flags := command.Flags()
@@ -41,12 +46,15 @@ replaced, do so with the new token and without --new-token-file.`,
 	command.MarkFlagsOneRequired("holder", "no-tokens")
 	command.MarkFlagsMutuallyExclusive("holder", "no-tokens")
 	flags.StringArrayVar(&options.relayout.FirstPrefixes, "first-prefix", nil, "relocate the keys with this prefix before the others; repeatable")
-	flags.StringSliceVar(&options.review.KeepTokens, "keep-token", nil, "confirm that the person does not have the tokens with these `IDS`")
+	flags.StringSliceVar(&options.review.KeepTokens, "keep-token", nil, "confirm that the person has no copy of the tokens with these `IDS`, or of those that they created")
+	flags.BoolVar(&options.keepsOwnToken, "keep-own-token", false, "confirm that the person has no copy of your token, or of those that it created")
+	command.MarkFlagsMutuallyExclusive("keep-own-token", "new-token-file")
+	flags.StringSliceVar(&options.revokedRoles, "revoke-listed", nil, "revoke each token that needs a decision and has one of these `ROLES`")
 	flags.StringVar(&options.jobName, "job", "", "`NAME` of this offboarding, which a repetition with --no-tokens needs to continue; a new one starts again")
 	keptNodes := flags.StringArray("keep-node", nil, "confirm that the person does not control the nodes with these `IDS`")
 	return setWaitingRunner(command, func(ctx context.Context, s *session, _ []string) (err error) {
 		options.review.KeepNodes, err = adminapi.ParseNodeIDs(*keptNodes)
-		if err := errors.Join(err, admin.CheckMaintenancePrefixes(options.relayout)); err != nil {
+		if err := errors.Join(err, admin.CheckMaintenancePrefixes(options.relayout), checkRoleNames(options.revokedRoles)); err != nil {
 			return err
 		}
 		if options.request.IsDryRun {
@@ -62,22 +70,33 @@ func (s *session) previewOffboarding(ctx context.Context, options offboardOption
 	}
 	options.review.Holders, options.review.IsDryRun = options.request.Holders, true
 	options.review.ReplacesOwnToken = options.newTokenPath != ""
-	_, err := s.reviewAccess(ctx, options.review)
+	review, err := s.reviewAccess(ctx, options.review)
+	if err == nil && len(options.revokedRoles) > 0 {
+		s.reportf("Listed tokens that --revoke-listed would revoke: %d.", len(selectTokenIDs(review.Tokens, options.revokedRoles)))
+	}
+	if undecided := s.checkOwnToken(options); undecided != nil {
+		s.reportf("Decide first: %v", undecided)
+	}
 	return err
 }
 
 func (s *session) runOffboarding(ctx context.Context, options offboardOptions) error {
 	s.reportf("Step 1 of 4: revoke the tokens")
 	revocation, err := s.startRevocation(ctx, *options.revokeOptions, false)
+	mayResume := len(revocation.Tokens) == 0
+	if err == nil && len(options.revokedRoles) > 0 {
+		err = s.revokeListedTokens(ctx, options, &revocation)
+	}
 	if err != nil {
 		return err
 	}
-	if options.newTokenPath == "" {
-		s.reportf("Your own token stays valid. If the person may have seen it, run this again with --no-tokens and --new-token-file.")
+	ownTokenErr := s.checkOwnToken(options)
+	if ownTokenErr != nil {
+		s.reportf("This run cannot succeed: %v", ownTokenErr)
 	}
 	settings, err := callAdmin(ctx, s, (*adminapi.Client).GetSettings)
 	isResumed := false
-	if err == nil && len(revocation.Tokens) == 0 {
+	if err == nil && mayResume {
 		isResumed, err = s.hasReachedLastStep(ctx, options, settings)
 	}
 	if err != nil {
@@ -102,15 +121,16 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 	if err != nil {
 		return err
 	}
-	// A key or a decision that changes from now on is too late for this cutoff.
-	incomplete := checkDecisionsMade(review)
+	// A key or a decision that changes from now on is too late for this cutoff, unless it concerns a token that sees no layout.
+	incomplete := errors.Join(ownTokenErr, checkDecisionsMade(review))
+	isLayoutProtected := ownTokenErr == nil && len(review.Nodes)+len(selectTokenIDs(review.Tokens, layoutRoles)) == 0
 	if !isResumed {
 		replacedCount, err := s.replaceAllKeys(ctx)
 		if err != nil && !errors.Is(err, errOldKeys) {
 			return err
 		}
 		if incomplete = errors.Join(err, incomplete); replacedCount > 0 {
-			if settings, err = s.requestLastRelayout(ctx, options, incomplete == nil && settings.RecordsRelayoutJob); err != nil {
+			if settings, err = s.requestLastRelayout(ctx, options, err == nil && isLayoutProtected && settings.RecordsRelayoutJob); err != nil {
 				return errors.Join(err, incomplete)
 			}
 		}
@@ -150,7 +170,7 @@ func (s *session) finishOffboarding(ctx context.Context, revocation adminapi.Rev
 	if err == nil {
 		err = s.waitUntilHidden(ctx, settings.RelayoutVersion)
 	}
-	if err == nil && settings.RelayoutJob != "" {
+	if err == nil && incomplete == nil && settings.RelayoutJob != "" {
 		_, err = sendAction(ctx, s, adminapi.RequestMaintenance, adminapi.MaintenanceRequest{Job: new("")})
 	}
 	if err == nil && incomplete == nil {

@@ -25,12 +25,7 @@ func (s *session) computeOffboardingJob(ctx context.Context, options offboardOpt
 		return "", err
 	}
 	roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
-	var credentials []string
-	for _, token := range list.Tokens {
-		if slices.Contains(token.Roles, "admin") || slices.Contains(token.Roles, "metrics") {
-			credentials = append(credentials, token.ID)
-		}
-	}
+	credentials := selectTokenIDs(list.Tokens, layoutRoles)
 	for _, node := range roster.Nodes {
 		credentials = append(credentials, node.PublicKeys...)
 	}

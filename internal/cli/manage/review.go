@@ -3,19 +3,74 @@ package manage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+	"github.com/jorvik-press/shiftkv/internal/server/auth"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
+
+// layoutRoles are those whose tokens can see where groups or data are.
+var layoutRoles = []string{"admin", "metrics"}
+
+func checkRoleNames(names []string) error {
+	for _, name := range names {
+		if _, err := config.ParseRole(name); err != nil {
+			return fmt.Errorf("invalid role %q in --revoke-listed: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// selectTokenIDs returns the IDs of the tokens that have one of roles.
+func selectTokenIDs(tokens []adminapi.Token, roles []string) (ids []string) {
+	for _, token := range tokens {
+		if slices.ContainsFunc(token.Roles, func(role string) bool { return slices.Contains(roles, role) }) {
+			ids = append(ids, token.ID)
+		}
+	}
+	return ids
+}
+
+// checkOwnToken requires a decision on the caller's token. The review trusts that token and what it has created, and lists
+// every other one unless it is kept.
+func (s *session) checkOwnToken(options offboardOptions) error {
+	secret, err := s.settings.GetToken()
+	if err != nil || options.newTokenPath != "" || options.keepsOwnToken || slices.Contains(options.review.KeepTokens, admin.GetTokenID(auth.HashSecret(secret))) {
+		return err
+	}
+	return notMetError{errors.New("your own token and those that it created need a decision, because the person may have copied them: " +
+		"replace yours with --new-token-file, which lists the others, or add --keep-own-token if the person has no copy of any")}
+}
+
+// revokeListedTokens revokes the tokens with options.revokedRoles that need a decision, and adds them to revocation. What
+// they created stays listed, so that a publisher's token works until it has a replacement.
+func (s *session) revokeListedTokens(ctx context.Context, options offboardOptions, revocation *adminapi.Revocation) error {
+	review, err := sendAction(ctx, s, adminapi.ReviewAccess, adminapi.ReviewRequest{KeepTokens: options.review.KeepTokens, IsDryRun: true})
+	if err != nil {
+		return err
+	}
+	for ids := range slices.Chunk(selectTokenIDs(review.Tokens, options.revokedRoles), adminapi.MaxTokensPerRequest) {
+		batch, err := s.startRevocation(ctx, revokeOptions{request: adminapi.RevokeTokensRequest{IDs: ids, KeepsCreated: true}}, false)
+		if err != nil {
+			return err
+		}
+		revocation.Tokens = append(revocation.Tokens, batch.Tokens...)
+		revocation.PendingShardCount, revocation.Predecessors = batch.PendingShardCount, batch.Predecessors
+	}
+	return nil
+}
 
 // reviewAccess applies the decisions in request, and prints what still needs one.
 func (s *session) reviewAccess(ctx context.Context, request adminapi.ReviewRequest) (adminapi.Review, error) {
 	review, err := sendAction(ctx, s, adminapi.ReviewAccess, request)
 	if err == nil && len(review.Tokens) > 0 {
-		s.reportf("Anyone may have these tokens: no other person named their holder or an issuer, or a token that created them is revoked or replaced.\n" +
-			`Revoke each with "shiftkv token revoke ID", or keep it and what it created with --keep-token ID:`)
+		s.reportf("The person may have these tokens, because neither your present token nor a kept one created them for a named holder.\n" +
+			`Revoke them with --revoke-listed ROLES or "shiftkv token revoke ID", or keep one and what it created with --keep-token ID:`)
 		err = printTokens(s.progress, review.Tokens)
 		s.reportCreators(review.Tokens)
 	}
@@ -41,7 +96,7 @@ func (s *session) reportCreators(tokens []adminapi.Token) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(counts)) {
-		s.reportf("Token %[1]s created %[2]d of them. If the person never used it, --keep-token %[1]s keeps those whose holder it named.", id, counts[id])
+		s.reportf("Token %[1]s created %[2]d of them. If the person has a copy neither of it nor of them, --keep-token %[1]s keeps those whose holder it named.", id, counts[id])
 	}
 }
 
@@ -49,6 +104,7 @@ func checkDecisionsMade(review adminapi.Review) error {
 	if len(review.Tokens)+len(review.Nodes) == 0 {
 		return nil
 	}
-	return notMetError{fmt.Errorf(`the offboarding is not complete: %d tokens and %d nodes, listed above, need a decision. Make it, and run "shiftkv offboard --no-tokens"`,
+	return notMetError{fmt.Errorf(`the offboarding is not complete: %d tokens and %d nodes, listed above, need a decision. `+
+		"Make it, and repeat the command. After --new-token-file, use the new token and --keep-own-token",
 		len(review.Tokens), len(review.Nodes))}
 }

@@ -164,14 +164,14 @@ func reviewTokens(catalog api.Catalog, actor wire.Token, request adminapi.Review
 }
 
 // hasTrustedAncestors follows the creators of token back to one that vouches for it. A creator that was revoked or
-// replaced may have been the person's, as may one whose holder nobody else named.
+// replaced may have been the person's, as may one whose holder nobody else named, such as the first token.
 func hasTrustedAncestors(token wire.Token, isVouching, isValid idSet) bool {
 	for _, id := range slices.Backward(token.Ancestors.GetIDs()) {
 		if isVouching[id] || !isValid[id] || id == token.UnnamedOrigin {
 			return isVouching[id]
 		}
 	}
-	return token.UnnamedOrigin == "" || isVouching[token.UnnamedOrigin]
+	return token.UnnamedOrigin != "" && isVouching[token.UnnamedOrigin]
 }
 
 // findOriginalNodes returns the nodes of the first cluster file that were never replaced. Any other node without
