@@ -236,7 +236,7 @@ func TestArchiveOfLostClusterRestoresSuccessorWithItsTokens(t *testing.T) {
 	old.runCommand("token revoke --holder revoked")
 	requirePut(t, old.getURL(0), kept, "key", "after the base")
 	waitUntil(t, "the archive has the revocation", func() bool {
-		snapshot, err := tokenfile.Load(tokenPath)
+		snapshot, err := tokenfile.Load(tokenPath, nil)
 		return err == nil && len(snapshot.Tokens) == 2
 	})
 	waitForArchive(t, directory)

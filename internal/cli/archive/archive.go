@@ -143,9 +143,9 @@ func (a *Archive) Verify(ctx context.Context, reportProgress func(count int)) (r
 			err = errors.Join(err, cmp.Or(readError, segment.verifyIndex(ctx)))
 		}
 	}
-	if _, readError := tokenfile.Load(filepath.Join(a.directory, tokensName)); !errors.Is(readError, fs.ErrNotExist) {
+	if _, readError := tokenfile.Load(filepath.Join(a.directory, tokensName), a.key); !errors.Is(readError, fs.ErrNotExist) {
 		err = errors.Join(err, readError)
 	}
-	_, readError := loadLineages(a.directory)
+	_, readError := loadLineages(a.directory, a.key)
 	return result, cmp.Or(ctx.Err(), errors.Join(err, readError))
 }

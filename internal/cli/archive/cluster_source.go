@@ -14,7 +14,7 @@ import (
 // ClusterSource is the Source of a running cluster.
 type ClusterSource struct {
 	Cluster bulk.Cluster
-	// Key signs the bases.
+	// Key signs the bases and the tokens.
 	Key *signing.Key
 }
 
@@ -44,7 +44,7 @@ func (source ClusterSource) ListTokens(ctx context.Context) (snapshot client.Tok
 
 // NewTokenRefresher implements Source.
 func (source ClusterSource) NewTokenRefresher(path string) func(context.Context) (client.TokenSnapshot, error) {
-	refresher := &tokenfile.Refresher{Path: path}
+	refresher := &tokenfile.Refresher{Path: path, Key: source.Key}
 	return func(ctx context.Context) (client.TokenSnapshot, error) {
 		return refresher.Refresh(ctx, source.Cluster.Client)
 	}

@@ -1,7 +1,10 @@
 package archive
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +14,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
@@ -40,31 +44,71 @@ func (l lineages) addTokens(records []publicapi.TokenRecord) error {
 	return nil
 }
 
-// loadLineages accepts an absent file.
-func loadLineages(directory string) (lineages, error) {
-	var records []publicapi.TokenRecord
-	if err := loadDocument(filepath.Join(directory, lineagesName), &records); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w. If you delete it, an undo lists the revoked tokens whose creators are unknown", err)
-	}
-	loaded := lineages{}
-	return loaded, loaded.addTokens(records)
+// lineagesDocument is the content of the file lineagesName.
+type lineagesDocument struct {
+	Tokens []publicapi.TokenRecord `json:"tokens"`
+	// UnverifiedTokens are from a file that the follower's key had not signed. Only a reader without a key uses them.
+	UnverifiedTokens []publicapi.TokenRecord `json:"unverified_tokens,omitempty"`
 }
 
-// saveLineages adds the tokens of snapshot to the file.
-func saveLineages(directory string, snapshot client.TokenSnapshot) error {
-	known, err := loadLineages(directory)
+// loadLineagesDocument accepts an absent file. signatureErr is the result of its verification with key.
+func loadLineagesDocument(directory string, key *signing.Key) (document lineagesDocument, signatureErr, _ error) {
+	content, err := loadDocumentContent(filepath.Join(directory, lineagesName), new(json.RawMessage))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return document, nil, nil
+	case err == nil && bytes.HasPrefix(content, []byte("[")): // Earlier releases stored only the list.
+		err = json.Unmarshal(content, &document.Tokens)
+	case err == nil:
+		err = json.Unmarshal(content, &document)
+	}
+	return document, key.VerifyDocument(lineagesPurpose, nil, content), err
+}
+
+func describeLineagesError(directory string, err error) error {
+	return fmt.Errorf("read %q: %w. If you delete it, an undo lists the revoked tokens whose creators are unknown", filepath.Join(directory, lineagesName), err)
+}
+
+// loadLineages returns the tokens for which key vouches, or all if it is nil.
+func loadLineages(directory string, key *signing.Key) (lineages, error) {
+	document, signatureErr, err := loadLineagesDocument(directory, key)
+	if err = cmp.Or(err, signatureErr); err != nil {
+		return nil, describeLineagesError(directory, err)
+	}
+	if key == nil {
+		document.Tokens = append(document.UnverifiedTokens, document.Tokens...)
+	}
+	loaded := lineages{}
+	return loaded, loaded.addTokens(document.Tokens)
+}
+
+// saveLineages adds the tokens of snapshot to the file, and signs it with key.
+func saveLineages(directory string, snapshot client.TokenSnapshot, key *signing.Key) error {
+	document, signatureErr, err := loadLineagesDocument(directory, key)
 	if err != nil {
+		return describeLineagesError(directory, err)
+	}
+	if signatureErr != nil {
+		document = lineagesDocument{UnverifiedTokens: append(document.UnverifiedTokens, document.Tokens...)}
+	}
+	known := lineages{}
+	if err := known.addTokens(document.Tokens); err != nil {
 		return err
 	}
 	previousCount := len(known)
-	if err := known.addTokens(snapshot.Tokens); err != nil || len(known) == previousCount {
+	if err := known.addTokens(snapshot.Tokens); err != nil || len(known) == previousCount && signatureErr == nil {
 		return err
 	}
-	var records []publicapi.TokenRecord
+	document.Tokens = nil
 	for _, token := range known {
-		records = append(records, publicapi.NewTokenRecord(token))
+		document.Tokens = append(document.Tokens, publicapi.NewTokenRecord(token))
 	}
-	return saveDocument(filepath.Join(directory, lineagesName), records)
+	document.UnverifiedTokens = slices.DeleteFunc(document.UnverifiedTokens, func(record publicapi.TokenRecord) bool {
+		token, err := record.ToToken()
+		_, isVerified := known[wire.GetTokenID(token.Hash)]
+		return err != nil || isVerified
+	})
+	return saveSignedDocument(filepath.Join(directory, lineagesName), lineagesPurpose, document, key)
 }
 
 // selectTokens returns ids, and the other tokens that "token revoke" would select for them, with the token ownID.
@@ -115,7 +159,7 @@ func (f *follower) recordTokens(ctx context.Context) error {
 	for delay := time.Duration(0); sleep(ctx, delay) == nil; {
 		snapshot, err := refreshTokens(ctx)
 		if err == nil && snapshot.CatalogVersion != savedVersion {
-			err = saveLineages(f.directory, snapshot)
+			err = saveLineages(f.directory, snapshot, f.Key)
 		}
 		if errors.Is(err, client.ErrForbidden) {
 			return fmt.Errorf("a backup needs the role backup or admin: %w", err)

@@ -166,19 +166,16 @@ func encodeDocument(format int, content []byte) []byte {
 	return fmt.Appendf(nil, `{"shiftkv_archive":%d,"sha256":"%s","content":%s}`+"\n", format, hex.EncodeToString(checksum[:]), content)
 }
 
-func saveDocument(path string, document any) error { return saveSignedDocument(path, document, nil) }
+func saveDocument(path string, document any) error {
+	return saveSignedDocument(path, "", document, nil)
+}
 
-func saveSignedDocument(path string, document any, key *signing.Key) error {
+func saveSignedDocument(path, purpose string, document any, key *signing.Key) error {
 	content, err := json.Marshal(document)
 	if err != nil {
 		return err
 	}
-	return copyToFile(path, bytes.NewReader(encodeDocument(formatVersion, key.SignDocument(manifestPurpose, nil, content))))
-}
-
-func loadDocument(path string, document any) error {
-	_, err := loadDocumentContent(path, document)
-	return err
+	return copyToFile(path, bytes.NewReader(encodeDocument(formatVersion, key.SignDocument(purpose, nil, content))))
 }
 
 // loadDocumentContent also returns the JSON of document.

@@ -18,6 +18,7 @@ const (
 	segmentHeaderPurpose = "segment header"
 	segmentEndPurpose    = "segment"
 	indexPurpose         = "index"
+	lineagesPurpose      = "lineages"
 
 	signedIndexMagic = "\nsigned\n"
 )

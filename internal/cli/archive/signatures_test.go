@@ -89,7 +89,7 @@ func TestFollowerDoesNotVouchForUnsignedManifest(t *testing.T) {
 		a.waitForFollower()
 		a.stopFollowing()
 		loaded, err := loadManifest(a.directory)
-		requireNoError(t, errors.Join(err, saveSignedDocument(a.getPath(manifestName), loaded, newTestKey(2))))
+		requireNoError(t, errors.Join(err, saveSignedDocument(a.getPath(manifestName), manifestPurpose, loaded, newTestKey(2))))
 		_, err = a.readState(before, "")
 		requireError(t, err, "signature does not match")
 		a.startFollowing()

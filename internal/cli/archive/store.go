@@ -163,7 +163,7 @@ func (s *store) commitLocked() error {
 }
 
 func (s *store) saveManifest(saved manifest) error {
-	err := saveSignedDocument(filepath.Join(s.directory, manifestName), saved, saved.key)
+	err := saveSignedDocument(filepath.Join(s.directory, manifestName), manifestPurpose, saved, saved.key)
 	if err == nil {
 		s.committed = saved.clone()
 	}

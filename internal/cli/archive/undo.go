@@ -152,7 +152,7 @@ func (a *Archive) prepareUndo(ctx context.Context, source Source, clusterID stri
 	}
 	planner := a.newUndoPlanner(options, result)
 	var err error
-	if planner.known, err = loadLineages(a.directory); err != nil {
+	if planner.known, err = loadLineages(a.directory, a.key); err != nil {
 		return nil, err
 	}
 	return planner, planner.selectTokens(ctx, source)

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/cli/tokenfile"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -20,14 +21,19 @@ func newTokenExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export FILE",
 		Short: "Write the hashes and rights of all tokens to a file",
-		Long: `Write the hashes and rights of all tokens to FILE, for "shiftkv token import" in a successor cluster. It has no secret.
+		Long: `Write the hashes and rights of all tokens to FILE, for "shiftkv token import" in a successor cluster. It has no secret, and is signed like a backup.
 The command uses the public URLs, and needs one available shard and the role backup or admin.
 
 Only the file of a retired cluster is final. Any other lacks the revocations that follow it.`,
 		Example: "  shiftkv token export tokens.json",
 		Args:    cobra.ExactArgs(1),
 	}
+	signing.AddSigningFlag(command)
 	return setRunner(command, func(ctx context.Context, s *session, arguments []string) error {
+		key, err := signing.LoadSigningKey(command)
+		if err != nil {
+			return err
+		}
 		// The export follows the retirement, when any other command may have moved to the successor.
 		cluster, err := s.settings.WithoutRecordedMove().NewWriteClient()
 		if err != nil {
@@ -38,7 +44,7 @@ Only the file of a retired cluster is final. Any other lacks the revocations tha
 		defer cancel()
 		snapshot, err := cluster.GetTokenSnapshot(ctx, client.TokenSnapshot{})
 		if err == nil {
-			err = tokenfile.Save(arguments[0], snapshot)
+			err = tokenfile.Save(arguments[0], snapshot, key)
 		}
 		if err != nil {
 			return fmt.Errorf("export the tokens: %w", err)
@@ -76,8 +82,13 @@ That imports only the tokens whose one role is write. A later import of a final 
 	flags.StringArrayVar(&options.revokedHolders, "revoked-holder", nil, "leave out every token that this person held or issued; repeatable")
 	flags.BoolVar(&options.acceptsLaterRevocations, "accept-later-revocations", false, "accept a file that is not final: a token that was revoked later, and is not left out, works again")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and count the tokens, but store none")
+	signing.AddVerificationFlags(command)
 	return setRunner(command, func(ctx context.Context, s *session, arguments []string) error {
-		snapshot, err := tokenfile.Load(arguments[0])
+		key, err := signing.LoadVerificationKey(command)
+		if err != nil {
+			return err
+		}
+		snapshot, err := tokenfile.Load(arguments[0], key)
 		if err != nil {
 			return err
 		}

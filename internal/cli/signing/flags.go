@@ -42,8 +42,8 @@ func AddSigningFlag(command *cobra.Command) {
 
 // AddVerificationFlags adds the flags of LoadVerificationKey.
 func AddVerificationFlags(command *cobra.Command) {
-	command.Flags().String(verificationKeyFlag, "", "accept only a backup that the key in `FILE` has signed, such as backup.key.pub (default: the signing key) [$"+verificationKeyVariable+"]")
-	command.Flags().Bool(skipFlag, false, "accept a backup that is unsigned or may be forged, such as one of an earlier release")
+	command.Flags().String(verificationKeyFlag, "", "accept only an input that the key in `FILE` has signed, such as backup.key.pub (default: the signing key) [$"+verificationKeyVariable+"]")
+	command.Flags().Bool(skipFlag, false, "accept an input that is unsigned or may be forged, such as one of an earlier release")
 	command.MarkFlagsMutuallyExclusive(verificationKeyFlag, skipFlag)
 }
 

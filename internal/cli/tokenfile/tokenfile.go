@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/cli/textfile"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
@@ -23,20 +24,24 @@ import (
 // maxConfirmationAge is the age at which a Refresher rewrites a file whose tokens have not changed.
 const maxConfirmationAge = time.Minute
 
+const signaturePurpose = "tokens"
+
 // document is the content of a file.
 type document struct {
 	client.TokenSnapshot
 	// Checksum detects damage. A file that was edited on purpose may lack it.
 	Checksum string `json:"checksum"`
+	// Signature covers the checksum of the decoded snapshot, so it survives a change of the encoding or the indentation.
+	Signature []byte `json:"signature,omitempty"`
 }
 
 func newDocument(snapshot client.TokenSnapshot) (document, error) {
 	content, err := json.Marshal(snapshot)
-	return document{snapshot, fmt.Sprintf("%x", sha256.Sum256(content))}, err
+	return document{TokenSnapshot: snapshot, Checksum: fmt.Sprintf("%x", sha256.Sum256(content))}, err
 }
 
-// Load reads the file that Save has written.
-func Load(path string) (client.TokenSnapshot, error) {
+// Load reads the file that Save has written. Unless key is nil, it must have signed the file.
+func Load(path string, key *signing.Key) (client.TokenSnapshot, error) {
 	var snapshot, expected document
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -55,29 +60,33 @@ func Load(path string) (client.TokenSnapshot, error) {
 		expected, err = newDocument(snapshot.TokenSnapshot)
 	}
 	if err == nil && snapshot.Checksum != "" && snapshot.Checksum != expected.Checksum {
-		return client.TokenSnapshot{}, fmt.Errorf(`%q is damaged: the checksum does not match. If you have edited it, remove the field "checksum"`, path)
+		return client.TokenSnapshot{}, fmt.Errorf(`%q is damaged: the checksum does not match. If you have edited it, remove the field "checksum", and use --skip-signature-check`, path)
 	}
 	if err != nil {
 		return client.TokenSnapshot{}, fmt.Errorf(`%q is not a file of "shiftkv token export": %w`, path, err)
+	}
+	if err := key.VerifyMessage(signaturePurpose, []byte(expected.Checksum), snapshot.Signature); err != nil {
+		return client.TokenSnapshot{}, fmt.Errorf("read %q: %w", path, err)
 	}
 	return snapshot.TokenSnapshot, nil
 }
 
 // Save writes snapshot atomically and durably. It replaces only a snapshot of the same cluster, because a lost one cannot make another.
-func Save(path string, snapshot client.TokenSnapshot) error {
-	if previous, err := Load(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func Save(path string, snapshot client.TokenSnapshot, key *signing.Key) error {
+	if previous, err := Load(path, nil); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("refusing to replace the file: %w", err)
 	} else if err == nil && previous.ClusterID != snapshot.ClusterID {
 		return fmt.Errorf("refusing to replace %q, which has the tokens of cluster %s, with those of %s", path, previous.ClusterID, snapshot.ClusterID)
 	}
-	return writeSnapshot(path, snapshot)
+	return writeSnapshot(path, snapshot, key)
 }
 
-func writeSnapshot(path string, snapshot client.TokenSnapshot) error {
+func writeSnapshot(path string, snapshot client.TokenSnapshot, key *signing.Key) error {
 	saved, err := newDocument(snapshot)
 	if err != nil {
 		return err
 	}
+	saved.Signature = key.SignMessage(signaturePurpose, []byte(saved.Checksum))
 	content, err := json.Marshal(saved)
 	if err == nil {
 		err = renameio.WriteFile(path, append(content, '\n'), 0o600)
@@ -91,6 +100,7 @@ func writeSnapshot(path string, snapshot client.TokenSnapshot) error {
 // Refresher keeps the snapshot in Path current. One goroutine may use it.
 type Refresher struct {
 	Path  string
+	Key   *signing.Key
 	saved client.TokenSnapshot
 }
 
@@ -101,7 +111,7 @@ func (refresher *Refresher) Refresh(ctx context.Context, cluster *client.Client)
 	if err != nil || current.CatalogVersion == saved.CatalogVersion && current.ConfirmedAt.Sub(saved.ConfirmedAt) < maxConfirmationAge {
 		return current, err
 	}
-	if err = writeSnapshot(refresher.Path, current); err == nil {
+	if err = writeSnapshot(refresher.Path, current, refresher.Key); err == nil {
 		refresher.saved = current
 	}
 	return current, err
