@@ -86,14 +86,17 @@ func (s *Service) GetClusterAuditLog(ctx context.Context, actor wire.Token) (adm
 	log := adminapi.ClusterAuditLog{Entries: []adminapi.AuditEntry{}}
 	for stored := new(catalog.GetAuditLog()); stored != nil; stored = stored.Restricted {
 		log.EvictedEntryCount += stored.EvictedCount
+		// An outcome has the time of its action's start, which may precede evicted entries. Only a start follows all of them.
+		isCoverageKnown := stored.EvictedCount == 0
 		for position, encoded := range stored.Entries {
 			var entry adminapi.AuditEntry
 			if err := json.Unmarshal(encoded, &entry); err != nil {
 				return log, publicapi.ErrInternal.WithDetail("decode audit entry %d: %v", position, err)
 			}
-			if position == stored.OverflowCount && stored.EvictedCount > 0 && entry.Time.After(log.CompleteSince) {
+			if !isCoverageKnown && entry.Time.After(log.CompleteSince) {
 				log.CompleteSince = entry.Time
 			}
+			isCoverageKnown = isCoverageKnown || position >= stored.OverflowCount && entry.Outcome == adminapi.AuditStarted
 			log.Entries = append(log.Entries, entry)
 		}
 	}

@@ -52,9 +52,7 @@ func planCorrection(update *api.CatalogUpdate, roster []wire.Node, index int, en
 	}
 	// Clients send their tokens to the public URL, and the host and the zone decide which failures the copies survive.
 	// So whoever sets one needs the trust of whoever adds a node.
-	if editors := wire.TokenIDList(node.EditorToken); !slices.Contains(editors.GetIDs(), entry.SponsorToken) {
-		node.EditorToken = string(editors.AppendID(entry.SponsorToken))
-	}
+	RecordEditor(node, entry.SponsorToken)
 	node.PublicURL, node.Host, node.Zone = entry.PublicURL, entry.Host, entry.Zone
 	update.PutNodes = append(update.PutNodes, *node)
 	return nil

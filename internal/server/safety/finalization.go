@@ -26,9 +26,9 @@ func CheckFinalization(status adminapi.ClusterStatus, format wire.Format) error 
 	if len(ids) == 0 {
 		return nil
 	}
-	nodes := make([]nodeState, len(status.NodeHealth))
-	for index, node := range status.NodeHealth {
-		nodes[index] = nodeState{ID: node.ID, IsDraining: node.IsDraining, IsReady: node.IsReachable, IsRunning: true}
+	nodes := listNodeStates(status.NodeHealth, nil)
+	for index := range nodes {
+		nodes[index].IsRunning = true
 	}
 	if err := cmp.Or(checkDownShare(nodes, ids), CheckZonesAcceptWrites(status, ids...), checkGroupsCanSpare(omitCopyCountsDuringAbsences(status), ids)); err != nil {
 		return fmt.Errorf("%s are unreachable or have a reserved stop, so their programs may not run format %d, and without them %w",

@@ -48,7 +48,7 @@ func getMaxBatchSize(status adminapi.ClusterStatus) int {
 // selectBatch returns the candidates that should stop next. With an error, it returns the candidates to which that applies.
 //
 // Candidates that are down already come first, because they may be what keeps the others from stopping. Otherwise a batch
-// has whole hosts, or if the cluster can spare none, single nodes.
+// has whole hosts, or parts of those that exceed its size, or if the cluster can spare none, single nodes.
 func selectBatch(status adminapi.ClusterStatus, nodes []nodeState, candidates []wire.NodeID) ([]wire.NodeID, error) {
 	isCandidate := newNodeSet(candidates)
 	if down := status.SelectNodes(func(node adminapi.NodeHealth) bool { return isCandidate[node.ID] && !node.IsReachable }); len(down) > 0 {
@@ -59,7 +59,10 @@ func selectBatch(status adminapi.ClusterStatus, nodes []nodeState, candidates []
 	if 2*len(reserved) > maxSize {
 		return nil, fmt.Errorf("the stop of %s is reserved, until they are ready after a restart or the reservation expires", adminapi.FormatNodeList(reserved))
 	}
-	hosts := groupByHost(status, candidates)
+	var hosts [][]wire.NodeID
+	for _, host := range groupByHost(status, candidates) {
+		hosts = slices.AppendSeq(hosts, slices.Chunk(host, max(1, maxSize-len(reserved))))
+	}
 	batch, err := fillBatch(status, nodes, hosts, maxSize-len(reserved))
 	if err != nil && len(hosts) < len(candidates) {
 		return fillBatch(status, nodes, slices.Collect(slices.Chunk(slices.Concat(hosts...), 1)), maxSize-len(reserved))
@@ -88,7 +91,7 @@ func groupByHost(status adminapi.ClusterStatus, candidates []wire.NodeID) (hosts
 	return hosts
 }
 
-// fillBatch adds hosts while the cluster can spare them. Only the first may exceed maxSize. If it can spare none, fillBatch
+// fillBatch adds hosts while the cluster can spare them. If it can spare none, fillBatch
 // returns one host and its error, and prefers an error that waiting can end.
 func fillBatch(status adminapi.ClusterStatus, nodes []nodeState, hosts [][]wire.NodeID, maxSize int) ([]wire.NodeID, error) {
 	// In a large cluster the first hosts usually pass together, which takes one check instead of one for each.

@@ -54,7 +54,7 @@ func TestBatchSelection(t *testing.T) {
 		"12% down":                         {200, setDown(listIDRange(176, 200)...), nil, "25 of 200 nodes would be down"},
 		"candidates that are down":         {200, setDown(listIDRange(100, 130)...), listIDRange(100, 130), ""},
 		"whole hosts":                      {75, setDown(), []wire.NodeID{0, 1, 75, 76}, ""},
-		"one host above 2%":                {25, setDown(), []wire.NodeID{0, 25, 50, 75, 100, 125}, ""},
+		"part of a host above 2%":          {25, setDown(), []wire.NodeID{0, 25, 50, 75}, ""},
 		"part of a host above 12%":         {1, setDown(), listIDRange(0, 4), ""},
 		"one member of a group of 5":       {200, addGroup, []wire.NodeID{0, 5, 6, 7}, ""},
 		"repeated request":                 {200, setReserved(7, 9, 11, 13), []wire.NodeID{7, 9, 11, 13}, ""},
