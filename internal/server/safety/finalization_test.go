@@ -12,7 +12,7 @@ import (
 func newUpgradedStatus() adminapi.ClusterStatus {
 	status, members := newStatusWithZones(strings.Repeat("a", 100), 100), []wire.NodeID{0, 1, 2, 3, 4}
 	for index := range status.NodeHealth {
-		status.NodeHealth[index].ProgramFormat = 9
+		status.NodeHealth[index].ProgramFormat, status.NodeHealth[index].IsReady = 9, true
 	}
 	status.ActiveFormat = 8
 	status.Shards = []adminapi.ShardStatus{{
