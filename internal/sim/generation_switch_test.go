@@ -109,3 +109,23 @@ func TestLostRevocationsAreRepeated(t *testing.T) {
 		})
 	}
 }
+
+// The sender has not learned of the switch, so only the holder can tell.
+func TestHolderIgnoresADeletionFromBeforeTheSwitch(t *testing.T) {
+	config := newConfig()
+	config.NodeCount, config.Tuning.GroupSize, config.Settings.Format = 3, 0, wire.SafetyFormat
+	f := startFixture(t, config)
+	f.saveVia(0, f.NewPut(0, objectSize))
+	f.RunFor(time.Second)
+	notice, earlier := new(wire.DeleteNotice), wire.NewSwitchTime(wire.NewTimestamp(f.GetWallTime()))
+	f.loseWrites(func() {})
+	f.freezeLayout()
+	countCopies := func() int { return len(f.SaveDiskImage(0).ListKeys(sim.ObjectKeyPrefix)) }
+	value := f.getView().Records[0].Value
+	for _, decidedAt := range []wire.SwitchTime{earlier, wire.NewSwitchTime(wire.NewTimestamp(f.GetWallTime()))} {
+		copyCount := countCopies()
+		notice.Objects = []wire.Deletion{{Object: wire.ObjectID{Shard: dataShard, Epoch: value.Epoch, Seed: value.Seed}, DecidedAt: decidedAt}}
+		f.sendRequest(0, notice)
+		f.require((countCopies() == copyCount) == (decidedAt == earlier), "a deletion of second %d left %d of %d copies", decidedAt, countCopies(), copyCount)
+	}
+}

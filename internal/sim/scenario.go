@@ -68,6 +68,9 @@ func drawScenario(seed uint64) scenario {
 		duration := drawn.Config.Settings.EpochDuration
 		drawn.Config.Settings.EpochDuration = drawElement(random, duration, 4*duration, 1000*duration)
 	}
+	if isDisasterSeed(seed) {
+		drawn.addDisaster()
+	}
 	if tuning := &drawn.Config.Tuning; simenv.DrawBool(random, 0.6) {
 		// Small groups take the write path of large ones.
 		tuning.LargeGroupSize, tuning.FreshValueSize, tuning.FreshBudget = 1, 400, drawElement(random, 1, 500, 2000)

@@ -65,7 +65,10 @@ func (r *Report) Add(other Report) {
 // progress, and checks the history. The error of a failed run ends with the command that replays it.
 func RunSeed(seed uint64, options Options) (Report, error) {
 	drawn := drawScenario(seed)
-	drawn.addZones()
+	// A shard refuses writes without its second zone, which a waiver may name.
+	if !isDisasterSeed(seed) || isSystemShardLossSeed(seed) {
+		drawn.addZones()
+	}
 	config := drawn.Config
 	config.Trace, config.TraceMessages = options.Trace, options.TraceMessages
 	cluster := NewCluster(config)
@@ -120,6 +123,9 @@ func (r *seedRun) preparePhases() []func() {
 		return r.listRepetitionPhases()
 	}
 	r.faults.upgrader = startUpgrader(r.faults, r.scenario.FaultDuration)
+	if isDisasterSeed(seed) {
+		return r.listDisasterPhases()
+	}
 	r.startSeedFollowers()
 	r.startSeedConsumers()
 	phases := []func(){r.runFaultPhase, r.requireProgress, r.requireAdoption, r.readAllKeys, r.requireCurrentFollowers, r.requireEqualMirrors, r.waitForCalls}

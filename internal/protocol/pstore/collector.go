@@ -14,7 +14,7 @@ const (
 	// maxQueuedDeletions bounds one generation of deletions. The watermark collects what does not fit.
 	maxQueuedDeletions = 1 << 18
 	// deletionsPerNotice keeps a notice within one datagram.
-	deletionsPerNotice = 35
+	deletionsPerNotice = 30
 	// A generation fills for one delay for each nodesPerFillDelay nodes, so that its notices stay large in any cluster.
 	nodesPerFillDelay = 256
 	// sweepEpochs is the number of epochs between two sweeps below the watermarks.
@@ -43,9 +43,20 @@ type collector struct {
 // DeleteLater deletes the copies of superseded objects after a delay, so that reads in progress finish.
 func (s *Store) DeleteLater(shard wire.ShardID, references ...*wire.Reference) {
 	for _, reference := range references {
-		s.storeDeletionIfFull(shard, reference)
-		s.queueCopyDeletions(shard, reference)
+		s.deleteObject(shard, reference, s.endpoint.GetRecordedTime())
 	}
+}
+
+func (s *Store) deleteObject(shard wire.ShardID, reference *wire.Reference, decidedAt wire.Timestamp) {
+	s.storeDeletionIfFull(shard, reference)
+	s.queueCopyDeletions(shard, reference, decidedAt)
+}
+
+// mayBeFromLostHistory reports that a generation switch follows deletion, so that the shard may refer to the object again.
+// The watermark collects it otherwise.
+func (s *Store) mayBeFromLostHistory(deletion wire.Deletion) bool {
+	shard := deletion.Object.Shard
+	return s.directory.HasShard(shard) && s.directory.GetDescriptor(shard).Group.Epoch.FollowsSwitchAfter(deletion.DecidedAt)
 }
 
 // DeleteThrough has another node call DeleteSuperseded. A node that deletes many objects has many for each notice. A node
@@ -64,9 +75,9 @@ func (s *Store) handleSuperseded(_ rpc.Caller, notice *wire.SupersededNotice) {
 	}
 }
 
-func (s *Store) queueCopyDeletions(shard wire.ShardID, reference *wire.Reference) {
+func (s *Store) queueCopyDeletions(shard wire.ShardID, reference *wire.Reference, decidedAt wire.Timestamp) {
 	for _, holder := range reference.Holders.GetNodes() {
-		s.queueDeletion(holder, wire.Deletion{Object: getObjectID(shard, reference), Size: reference.Size})
+		s.queueDeletion(holder, wire.Deletion{Object: getObjectID(shard, reference), Size: reference.Size, DecidedAt: wire.NewSwitchTime(decidedAt)})
 	}
 }
 

@@ -23,10 +23,16 @@ const (
 
 // sendDeletions sends one notice, and queues objects for a repetition unless holder confirms it.
 func (s *Store) sendDeletions(holder wire.NodeID, objects []wire.Deletion) {
+	notice := &wire.DeleteNotice{Objects: slices.DeleteFunc(slices.Clone(objects), s.mayBeFromLostHistory)}
+	if s.endpoint.GetActiveFormat() < wire.SafetyFormat {
+		for index := range notice.Objects {
+			notice.Objects[index].DecidedAt = 0
+		}
+	}
 	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: deletionTimeout, Deadline: s.endpoint.Clock.Now() + deletionTimeout}
 	race.OnTimeout = func() { s.addUnconfirmedDeletions(holder, objects) }
 	race.RunRound = func(int) {
-		race.Call(holder, &wire.DeleteNotice{Objects: objects}, func(wire.Value) {
+		race.Call(holder, notice, func(wire.Value) {
 			race.Finish()
 			for range noticesPerConfirmation {
 				s.repeatNotice(holder)

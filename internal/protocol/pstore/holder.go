@@ -67,7 +67,7 @@ func (s *Store) handleLookup(caller rpc.Caller, request *wire.LookupRequest) {
 func (s *Store) handleDelete(caller rpc.Caller, notice *wire.DeleteNotice) {
 	mutations := make([]env.Mutation, 0, len(notice.Objects))
 	for _, deletion := range notice.Objects {
-		if object := deletion.Object; !deletion.IsUnlisted || !s.mayBeListedByRepair(object) {
+		if object := deletion.Object; !s.mayBeFromLostHistory(deletion) && (!deletion.IsUnlisted || !s.mayBeListedByRepair(object)) {
 			delete(s.unsyncedCopies, object)
 			mutations = append(mutations, env.Mutation{Kind: env.MutationDelete, Key: getDiskKey(object), DeletedSize: deletion.Size})
 		}

@@ -164,13 +164,18 @@ func (q *retentionQueue) releaseValues(batch *wire.RetainedValues) {
 	mayDeleteAll := !q.awaitsRotation || s.IsLayoutFrozen || s.IsSpaceShort()
 	for _, value := range batch.Values {
 		group, reset := s.directory.GetDescriptor(value.Shard), s.directory.Catalog.FindReset(value.Shard)
+		// An object that was queued again has a later supersededAt than its real one.
+		decidedAt := batch.SupersededAt
+		if !mayDeleteAll || decidedAt == 0 {
+			decidedAt = value.Object.PlacedAt
+		}
 		switch {
 		case mayDeleteAll:
-			s.DeleteLater(value.Shard, &value.Object)
+			s.deleteObject(value.Shard, &value.Object, decidedAt)
 		case reset != nil && reset.DrawnAt >= supersededAt:
 			// The reset's source may refer to the object, so only the watermark collects it.
 		case group.IsEstablished && !group.IsReset() && group.DrawnAt > supersededAt:
-			s.DeleteLater(value.Shard, &value.Object)
+			s.deleteObject(value.Shard, &value.Object, decidedAt)
 		default:
 			q.addValue(value)
 		}

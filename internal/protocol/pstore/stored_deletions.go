@@ -58,7 +58,8 @@ func (s *Store) RepeatStoredDeletions() error {
 			return err
 		}
 		s.trackStoredDeletion(bytes.Clone(key))
-		s.queueCopyDeletions(wire.ShardID(binary.BigEndian.Uint16(key[1:])), &reference)
+		// The record has no time of its own.
+		s.queueCopyDeletions(wire.ShardID(binary.BigEndian.Uint16(key[1:])), &reference, reference.PlacedAt)
 		return nil
 	})
 }

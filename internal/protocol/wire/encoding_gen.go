@@ -2676,15 +2676,11 @@ func (z *DeleteNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Objects)))
 	for za0001 := range z.Objects {
-		// array header, size 3
-		o = append(o, 0x93)
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint16(o, uint16(z.Objects[za0001].Object.Shard))
-		o = msgp.AppendUint64(o, uint64(z.Objects[za0001].Object.Epoch))
-		o = msgp.AppendBytes(o, (z.Objects[za0001].Object.Seed)[:])
-		o = msgp.AppendUint32(o, z.Objects[za0001].Size)
-		o = msgp.AppendBool(o, z.Objects[za0001].IsUnlisted)
+		o, err = z.Objects[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Objects", za0001)
+			return
+		}
 	}
 	return
 }
@@ -2713,57 +2709,9 @@ func (z *DeleteNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Objects = make([]Deletion, zb0002)
 	}
 	for za0001 := range z.Objects {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Objects[za0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Objects", za0001)
-			return
-		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Objects", za0001, "Object")
-			return
-		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-			return
-		}
-		{
-			var zb0005 uint16
-			zb0005, bts, err = msgp.ReadUint16Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Objects", za0001, "Object", "Shard")
-				return
-			}
-			z.Objects[za0001].Object.Shard = ShardID(zb0005)
-		}
-		{
-			var zb0006 uint64
-			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Objects", za0001, "Object", "Epoch")
-				return
-			}
-			z.Objects[za0001].Object.Epoch = Epoch(zb0006)
-		}
-		bts, err = msgp.ReadExactBytes(bts, (z.Objects[za0001].Object.Seed)[:])
-		if err != nil {
-			err = msgp.WrapError(err, "Objects", za0001, "Object", "Seed")
-			return
-		}
-		z.Objects[za0001].Size, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Objects", za0001, "Size")
-			return
-		}
-		z.Objects[za0001].IsUnlisted, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Objects", za0001, "IsUnlisted")
 			return
 		}
 	}
@@ -2773,87 +2721,10 @@ func (z *DeleteNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeleteNotice) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Objects) * (24 + 18 + msgp.Uint16Size + msgp.Uint64Size + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.BoolSize))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint16(o, uint16(z.Object.Shard))
-	o = msgp.AppendUint64(o, uint64(z.Object.Epoch))
-	o = msgp.AppendBytes(o, (z.Object.Seed)[:])
-	o = msgp.AppendUint32(o, z.Size)
-	o = msgp.AppendBool(o, z.IsUnlisted)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Objects {
+		s += z.Objects[za0001].Msgsize()
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Object")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	{
-		var zb0003 uint16
-		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Object", "Shard")
-			return
-		}
-		z.Object.Shard = ShardID(zb0003)
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Object", "Epoch")
-			return
-		}
-		z.Object.Epoch = Epoch(zb0004)
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Object.Seed)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Object", "Seed")
-		return
-	}
-	z.Size, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Size")
-		return
-	}
-	z.IsUnlisted, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsUnlisted")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Deletion) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
@@ -14106,6 +13977,34 @@ func (z *Swap) Msgsize() (s int) {
 	} else {
 		s += z.ImportedSegment.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SwitchTime) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SwitchTime) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = SwitchTime(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SwitchTime) Msgsize() (s int) {
+	s = msgp.Uint32Size
 	return
 }
 

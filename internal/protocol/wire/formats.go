@@ -21,6 +21,7 @@ const (
 	//   - A survivor reports the records of its undecided writes.
 	//   - A successor records whether its predecessor may still answer.
 	//   - A holder stores the committed copy sequence that its disk covers, and a row marks objects with few holders.
+	//   - A deletion has its time, so that none from a lost history applies after a generation switch.
 	SafetyFormat = 8
 
 	// ReleaseFormat is the newest format of a build without the tag nextformat. That tag adds one, in nextformat.go.

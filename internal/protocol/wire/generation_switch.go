@@ -13,14 +13,26 @@ func GetClockGeneration(now time.Time) uint64 {
 	return uint64(max(0, now.Sub(generationOrigin.ToTime())/time.Minute))
 }
 
+// SwitchTime is a time in the unit of the epochs of a generation switch: seconds from generationOrigin. Zero means unknown.
+type SwitchTime uint32
+
+// NewSwitchTime converts instant. Its bounds cover a clock that is decades off.
+func NewSwitchTime(instant Timestamp) SwitchTime {
+	const minSeconds, maxSeconds = 1 << 20, math.MaxUint32 - 1<<28
+	return SwitchTime(min(max((instant-generationOrigin)/1000, minSeconds), maxSeconds))
+}
+
 // GetSwitchEpoch returns the epoch that follows e in a history that may lack acknowledged writes. It counts seconds, and
 // groups last longer on average, so it exceeds every epoch that the lost history has reached, also by such a switch.
 // It stays below the next reset's epochs, and within the epoch bits of a catalog version.
 func (e Epoch) GetSwitchEpoch(now Timestamp) Epoch {
-	// The bounds cover a clock that is decades off.
-	const minSeconds, maxSeconds = 1 << 20, math.MaxUint32 - 1<<28
-	seconds := min(max((now-generationOrigin)/1000, minSeconds), maxSeconds)
-	return max(e+2, e.GetGeneration().GetFirstEpoch()+Epoch(seconds))
+	return max(e+2, e.GetGeneration().GetFirstEpoch()+Epoch(NewSwitchTime(now)))
+}
+
+// FollowsSwitchAfter reports that the group of epoch e may descend from a generation switch after instant. Each
+// rotation since that switch makes it look one second later.
+func (e Epoch) FollowsSwitchAfter(instant SwitchTime) bool {
+	return instant != 0 && e >= e.GetGeneration().GetFirstEpoch()+Epoch(instant)
 }
 
 // IsGenerationSwitch reports that the group's epoch is a result of GetSwitchEpoch.

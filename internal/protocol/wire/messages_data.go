@@ -1,7 +1,8 @@
 package wire
 
 //msgp:tuple FetchCopyRequest
-//msgp:tuple ObjectID PutRequest GetRequest GetReply LookupRequest LookupReply DeleteNotice Deletion ReadRequest ReadReply
+//msgp:tuple ObjectID PutRequest GetRequest GetReply LookupRequest LookupReply DeleteNotice ReadRequest ReadReply
+//msgp:vartuple Deletion
 //msgp:tuple ViewRequest View ImportView RewriteRequest StatusRequest ShardStatus GossipRequest DirectoryUpdate CatalogRequest
 
 // ObjectID identifies an object on every holder. Equal bytes that are stored twice have two IDs.
@@ -61,6 +62,8 @@ type Deletion struct {
 	Size   uint32
 	// IsUnlisted means that the object may be live, and that its first reference does not list this holder.
 	IsUnlisted bool
+	// DecidedAt is not later than the time at which the sender found the object superseded.
+	DecidedAt SwitchTime `format:"8"`
 }
 
 // RelayKind says which reads a relay merges.

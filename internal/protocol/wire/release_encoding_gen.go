@@ -117,6 +117,111 @@ func (z *CopySummary) Msgsize() (s int) {
 	return
 }
 
+// marshal4Fields omits any later fields
+func (z *Deletion) marshal4Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Object.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Object")
+		return
+	}
+	o = msgp.AppendUint32(o, z.Size)
+	o = msgp.AppendBool(o, z.IsUnlisted)
+	o = msgp.AppendUint32(o, uint32(z.DecidedAt))
+	return
+}
+
+// marshal3Fields omits any later fields
+func (z *Deletion) marshal3Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Object.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Object")
+		return
+	}
+	o = msgp.AppendUint32(o, z.Size)
+	o = msgp.AppendBool(o, z.IsUnlisted)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Deletion) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.DecidedAt):
+		return z.marshal4Fields(b)
+	default:
+		return z.marshal3Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.DecidedAt)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Object.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Object")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsUnlisted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnlisted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DecidedAt")
+				return
+			}
+			z.DecidedAt = SwitchTime(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Deletion) Msgsize() (s int) {
+	s = 1 + z.Object.Msgsize() + msgp.Uint32Size + msgp.BoolSize + msgp.Uint32Size
+	return
+}
+
 // marshal5Fields omits any later fields
 func (z *HolderState) marshal5Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
