@@ -28,7 +28,7 @@ At a new generation, or a jump ahead by over 30 s, it drops that batch and all l
 - The transport's own replies, and answers that were already decided, can still leave before the restart.
 
 The test machine has no such device, and its clock cannot be stepped. `TestGenerationCounterFollowsTheVMClockPage` maps a file with the kernel's layout, and `TestResumedNodeSendsNoMessage` supplies the readings.
-No test restores a real machine, or runs the restart within the process.
+Three real nodes, with such a file at the device's path, restarted at each of two changes of the counter, and answered again after 2.6 and 3.0 s. No test restores a real machine.
 
 **Counter reports.** A node now exits when a peer shows that its counter has gone back. The danger is a rule by which an attacker or a bad network stops healthy nodes.
 

@@ -17,6 +17,9 @@ So only an administrator's decision starts a switch. The leader withholds the ac
 **How the group knows.** The marker of a waiver travels in the fence set, which programs of format 7 already pass on. From the seal on, the gap between the epochs is the record, so no crash forgets the second step.
 A bare majority cannot form an ordinary successor, so silent members stay members, as one already could in a cluster of 3.
 
+**A second report.** A node keeps its differing log until it sees the acknowledgement, for which it polled every 2 s. A restart in between closed the shard again, which `TestUpgrade_DivergenceIsFoundBetweenPrograms` showed once the switch had moved its timing.
+The switch's descriptor now triggers that poll. A node that is down at the acknowledgement still reports again, which costs a second one.
+
 **Cost.** One rotation, and the greatest recorded lead of a write ID if a client's clock was ever over 2 s fast. Cursors and write IDs expire and open imports end even if nothing was lost, because no node can know that.
 The epochs in references take 4 bytes instead of 1 or 2.
 

@@ -3,6 +3,7 @@ package tstore
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
@@ -37,6 +38,14 @@ type divergenceReporter struct {
 
 	// pendingEpochs holds the divergences that client is committing.
 	pendingEpochs map[wire.ShardID]wire.Epoch
+	// waiters holds the calls of runAfterAcknowledgement that are between two polls.
+	waiters []*acknowledgementWaiter
+}
+
+type acknowledgementWaiter struct {
+	shard    wire.ShardID
+	callback func()
+	timer    env.Timer
 }
 
 // reportDivergence commits the current epoch as the DivergedEpoch of shard, and retries until that succeeds.
@@ -103,18 +112,33 @@ func (r *divergenceReporter) getUnacknowledgedEpoch(state *index.State) wire.Epo
 
 // runAfterAcknowledgement runs callback once shard answers that it has no unacknowledged divergence.
 func (r *divergenceReporter) runAfterAcknowledgement(shard wire.ShardID, callback func()) {
-	r.endpoint.Clock.RunAfter(acknowledgementPollInterval, func() {
-		afterVersion := wire.Version(math.MaxUint64)
-		if shard == wire.SystemShard {
-			afterVersion = r.directory.Catalog.Version
+	waiter := &acknowledgementWaiter{shard: shard, callback: callback}
+	waiter.timer = r.endpoint.Clock.RunAfter(acknowledgementPollInterval, func() { r.checkAcknowledgement(waiter) })
+	r.waiters = append(r.waiters, waiter)
+}
+
+// wakeWaiters follows a generation switch of shard. A restart would report the same divergence again until the waiters have deleted their logs.
+func (r *divergenceReporter) wakeWaiters(shard wire.ShardID) {
+	for _, waiter := range slices.Clone(r.waiters) {
+		if waiter.shard == shard {
+			waiter.timer.Stop()
+			r.checkAcknowledgement(waiter)
 		}
-		r.client.GetView(shard, "", afterVersion, r.endpoint.Clock.Now()+divergenceCommitTimeout, func(view *wire.View, err error) {
-			if err == nil && !view.IsDiverged && r.pendingEpochs[shard] == 0 {
-				callback()
-			} else {
-				r.runAfterAcknowledgement(shard, callback)
-			}
-		})
+	}
+}
+
+func (r *divergenceReporter) checkAcknowledgement(waiter *acknowledgementWaiter) {
+	r.waiters = slices.DeleteFunc(r.waiters, func(other *acknowledgementWaiter) bool { return other == waiter })
+	shard, afterVersion := waiter.shard, wire.Version(math.MaxUint64)
+	if shard == wire.SystemShard {
+		afterVersion = r.directory.Catalog.Version
+	}
+	r.client.GetView(shard, "", afterVersion, r.endpoint.Clock.Now()+divergenceCommitTimeout, func(view *wire.View, err error) {
+		if err == nil && !view.IsDiverged && r.pendingEpochs[shard] == 0 {
+			waiter.callback()
+		} else {
+			r.runAfterAcknowledgement(shard, waiter.callback)
+		}
 	})
 }
 

@@ -169,6 +169,9 @@ func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID
 			s.deleteIfReleased(g)
 		}
 	}
+	if descriptor.IsGenerationSwitch() {
+		s.divergences.wakeWaiters(address.Shard)
+	}
 	// The entries that the older groups have just applied may have led to a still later descriptor.
 	if descriptor.FindMember(s.endpoint.Self) < 0 || s.directory.GetDescriptor(address.Shard) != descriptor {
 		return
