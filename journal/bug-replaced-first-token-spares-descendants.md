@@ -1,14 +1,14 @@
-# Revoking an early replacement of the first token spared what it had created
+# Revoking a first token silently spared what it had created
 
-**Found by** an independent test of upgrades from 17a5f10.
+**Found by** an independent test of upgrades from 17a5f10, and a review of the manual.
 
-**Symptom.** `token revoke ID` exited with 0 and revoked one token. The thief's other token still wrote.
+**Symptom.** `token revoke ID` exited with 0 and revoked one token. The thief's other token still wrote. That held for the first token, as documented, and for one that had replaced it under format 1 or 2.
 
-**Cause.** Formats 1 and 2 replaced only the hash, so the replacement passes for the first token, whose ID selects no descendant.
+**Cause.** Every token descends from the first one, so its ID selects no descendant. Those formats replaced only the hash, so a replacement passes for the first token.
 
-**Fix.** The ID is compared with the cluster file's. The revocation is refused while a token remains that the replacement may have created, also if it was replaced again.
-Selecting those tokens instead would revoke every child of the real first token too, because they record the same names.
+**Fix.** The revocation is refused while a token remains that the named one may have created, also if it was replaced since. Selecting those tokens instead would stop every publisher.
+The first version refused only an ID that the cluster file lacks. That left the real first token's silent exception, and a successor could not tell the two apart.
 
-**Cost.** The operator adds `--keep-created`, and decides on what `offboard` lists. A successor lacks its predecessor's cluster file, so it also refuses the real first token's ID if it has tokens from those formats.
+**Cost.** The operator adds `--keep-created`, and decides on what `offboard` lists.
 
 **Test.** `TestRevocationOfAnEarlyReplacementOfTheFirstTokenSparesNoChild`.

@@ -43,7 +43,7 @@ Larger additions were not measured.
 ## What remains
 
 From `node add` until the node has run for a few seconds, the cluster accepts the old key from the node's address. Whoever has that key and receives there can
-join in its stead, as for [a node that is down](bug-stopped-node-keeps-key.md). A replacement at the same address is active at once, so it can be drawn into groups in that time.
+join in its stead, as for [a node that is down](bug-stopped-node-keeps-key.md). After an offboarding, [such a key is now refused](bug-added-node-has-old-key.md). A replacement at the same address is active at once, so it can be drawn into groups in that time.
 
 **Tests.** `TestAddedNodeReplacesItsKeyDespiteCrashes` and `TestReplacingNodeReplacesItsKeyDespiteCrashes` kill a real node at five points, and restart it with an empty disk and its first cluster file.
 `TestKeyReplacementBeforeAJoinSurvivesCrashes` adds lost and late commits.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
-	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
@@ -68,10 +67,10 @@ Repeating the command is safe, for example with --wait.`,
 		Example: "  shiftkv node add new-nodes.yaml --output cluster.yaml --wait",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	outputPath := addClusterFileFlag(command)
+	outputPath, acceptsOldKeys := addClusterFileFlag(command), addOldKeysFlag(command)
 	isWaiting := command.Flags().Bool("wait", false, "wait until the nodes have joined, and the groups and the data have their new sizes")
 	return setWaitingRunner(command, func(ctx context.Context, s *session, paths []string) error {
-		nodes, err := loadRosterFiles(paths)
+		nodes, err := s.loadNewNodes(ctx, paths, *acceptsOldKeys)
 		if err != nil {
 			return err
 		}
@@ -97,20 +96,6 @@ Repeating the command is safe, for example with --wait.`,
 		}
 		return s.waitUntilHidden(ctx, settings.RelayoutVersion)
 	})
-}
-
-func loadRosterFiles(paths []string) ([]adminapi.Node, error) {
-	var nodes []wire.Node
-	for _, path := range paths {
-		entries, err := config.LoadRoster(path)
-		if err != nil {
-			return nil, err
-		}
-		for _, entry := range entries {
-			nodes = append(nodes, entry.ToNode(0))
-		}
-	}
-	return admin.DescribeNodes(nodes), nil
 }
 
 func (s *session) addNodes(ctx context.Context, request adminapi.AddNodesRequest, outputPath string) ([]wire.NodeID, error) {
@@ -164,13 +149,13 @@ at the address of an old one takes over that ID at once: use this when a node ha
 	paths := command.Flags().StringArray("roster", nil, "roster `FILE` with the new nodes; repeatable")
 	cobra.CheckErr(command.MarkFlagRequired("roster"))
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "replace a lost node at its address even if it had the last copies, and do not wait for the refill")
-	outputPath := addClusterFileFlag(command)
+	outputPath, acceptsOldKeys := addClusterFileFlag(command), addOldKeysFlag(command)
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) (err error) {
 		var request adminapi.AddNodesRequest
 		if request.Replaces, err = adminapi.ParseNodeIDs(arguments); err != nil {
 			return err
 		}
-		if request.Nodes, err = loadRosterFiles(*paths); err != nil {
+		if request.Nodes, err = s.loadNewNodes(ctx, *paths, *acceptsOldKeys); err != nil {
 			return err
 		}
 		if request.Replaces, err = s.omitRemovedNodes(ctx, request.Replaces); err != nil {

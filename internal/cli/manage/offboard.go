@@ -130,6 +130,7 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 			return err
 		}
 		if incomplete = errors.Join(err, incomplete); replacedCount > 0 {
+			options.relayout.SetsKeyCutoff = settings.RecordsRelayoutJob
 			if settings, err = s.requestLastRelayout(ctx, options, err == nil && isLayoutProtected && settings.RecordsRelayoutJob); err != nil {
 				return errors.Join(err, incomplete)
 			}

@@ -69,7 +69,7 @@ func newTokenRevokeCommand() *cobra.Command {
 		Long: `Revoke tokens, print them, and wait until no shard accepts them.
 
 An ID also selects the replacements of that token, and all that they created, directly or not, except through
-your own token. What the cluster's first token created is selected only by --holder cluster-init.
+your own token. What the cluster's first token created is selected only by --holder cluster-init, so its ID needs --keep-created.
 --dry-run shows the selection.
 
 "shiftkv token list" shows the IDs. After an interruption, --finish completes the revocation.`,

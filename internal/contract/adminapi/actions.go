@@ -216,6 +216,8 @@ type MaintenanceRequest struct {
 	FeedRetentionSeconds *float64 `json:"feed_retention_seconds,omitempty"`
 	// Job, unless nil, replaces Settings.RelayoutJob. It needs Settings.RecordsRelayoutJob.
 	Job *string `json:"job,omitempty"`
+	// SetsKeyCutoff makes the time of a rotation or relocation the Settings.KeyCutoff. It needs Settings.RecordsRelayoutJob.
+	SetsKeyCutoff bool `json:"set_key_cutoff,omitzero"`
 }
 
 // MaxRelayoutJobSize limits MaintenanceRequest.Job.
@@ -245,6 +247,8 @@ type Settings struct {
 	// RelayoutJob identifies the unfinished command that waits for the last relayout. It needs wire.SafetyFormat.
 	RelayoutJob        string `json:"relayout_job,omitempty"`
 	RecordsRelayoutJob bool   `json:"records_relayout_job,omitempty"`
+	// KeyCutoff is the time of the last offboarding. A former operator may have any node key from before it.
+	KeyCutoff time.Time `json:"key_cutoff,omitzero"`
 	// EarlierCutoffs are the cutoffs of the last relayouts before that of RelayoutCutoff, newest first.
 	EarlierCutoffs []time.Time `json:"earlier_cutoffs,omitempty"`
 	// ClusterTime is set only in the response to GET.

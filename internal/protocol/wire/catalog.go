@@ -165,6 +165,8 @@ type Settings struct {
 	FeedRetention time.Duration
 	// RelayoutJob, unless empty, identifies the unfinished command that waits for the relayout of RelayoutVersion.
 	RelayoutJob string `format:"8"`
+	// KeyCutoff is the time of the last offboarding. A former operator may have any node key from before it.
+	KeyCutoff Timestamp `format:"8"`
 }
 
 // Genesis is the content of the cluster file: the initial catalog and the constants of a cluster.

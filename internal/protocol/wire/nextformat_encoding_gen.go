@@ -1315,11 +1315,11 @@ func (z *PageCopies) Msgsize() (s int) {
 	return
 }
 
-// marshal22Fields omits any later fields
-func (z *Settings) marshal22Fields(b []byte) (o []byte, err error) {
+// marshal23Fields omits any later fields
+func (z *Settings) marshal23Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendDuration(o, z.EpochDuration)
 	o = msgp.AppendDuration(o, z.RelocationPeriod)
 	o = msgp.AppendBool(o, z.IsRelocationPaused)
@@ -1345,6 +1345,7 @@ func (z *Settings) marshal22Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.ToleratesZoneLoss)
 	o = msgp.AppendDuration(o, z.FeedRetention)
 	o = msgp.AppendString(o, z.RelayoutJob)
+	o = msgp.AppendInt64(o, int64(z.KeyCutoff))
 	return
 }
 
@@ -1383,8 +1384,8 @@ func (z *Settings) marshal21Fields(b []byte) (o []byte, err error) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
-	case !isZero(z.RelayoutJob):
-		return z.marshal22Fields(b)
+	case !isZero(z.RelayoutJob), !isZero(z.KeyCutoff):
+		return z.marshal23Fields(b)
 	default:
 		return z.marshal21Fields(b)
 	}
@@ -1393,6 +1394,7 @@ func (z *Settings) MarshalMsg(b []byte) ([]byte, error) {
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.RelayoutJob)
+	setZero(&z.KeyCutoff)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -1636,6 +1638,18 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0015 int64
+			zb0015, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeyCutoff")
+				return
+			}
+			z.KeyCutoff = Timestamp(zb0015)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1650,7 +1664,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 3 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes)) + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (15 * (msgp.Int64Size)) + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize + msgp.StringPrefixSize + len(z.RelayoutJob)
+	s = 3 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes)) + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (15 * (msgp.Int64Size)) + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize + msgp.StringPrefixSize + len(z.RelayoutJob) + msgp.Int64Size
 	return
 }
 

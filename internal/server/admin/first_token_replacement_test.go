@@ -30,7 +30,9 @@ func TestRevocationOfAnEarlyReplacementOfTheFirstTokenSparesNoChild(t *testing.T
 			}
 		}
 	}
-	if err := revoke(rootToken, rootToken, storedChild, adminapi.RevokeTokensRequest{}); err != nil {
-		t.Errorf("the revocation of the first token returned %v", err)
+	child := issueToken(t, rootToken, "thief", wire.RoleWrite)
+	requireRefusal(t, revoke(rootToken, rootToken, child, adminapi.RevokeTokensRequest{}), "such as "+GetTokenID(child.Hash))
+	if err := revoke(rootToken, rootToken, issueToken(t, operator, "publisher", wire.RoleWrite), adminapi.RevokeTokensRequest{}); err != nil {
+		t.Errorf("the revocation of a first token whose other descendants are the caller's returned %v", err)
 	}
 }

@@ -122,24 +122,20 @@ func collectFirstIDs(stored []wire.Token) idSet {
 	return isFirst
 }
 
-// checkFirstTokenReplacements refuses the revocation of a token that replaced the first one under format version 1 or 2,
-// while a token remains that it may have created. Those record the same creator as the children of the first token, which
-// no ID selects. A successor has no origin, so only a token from those formats shows that there may be such a replacement.
-func checkFirstTokenReplacements(stored, selected []wire.Token, actor wire.Token, ids []string, origin wire.Genesis) error {
+// checkFirstTokenChildren refuses the revocation of a first token by one of ids, while a token remains that it may have
+// created. Every token descends from the first, so its ID selects none of them, and only the caller can choose.
+func checkFirstTokenChildren(stored, selected []wire.Token, actor wire.Token, ids []string) error {
 	isFirst, validIDs, selectedIDs := collectFirstIDs(stored), collectOwnIDs(stored), collectOwnIDs(selected)
-	for _, token := range origin.Tokens {
-		delete(isFirst, GetTokenID(token.Hash))
-	}
 	for _, id := range ids {
 		if !isFirst[id] {
 			continue
 		}
 		for _, token := range stored {
-			isRecordedChild := len(origin.Tokens) > 0 && slices.Contains(token.Ancestors.GetIDs(), id) && !isActorOrDescendant(token, actor)
+			isRecordedChild := slices.Contains(token.Ancestors.GetIDs(), id) && (id == GetTokenID(actor.Hash) || !isActorOrDescendant(token, actor))
 			mayBeChild := token.Issuer != "" && hasUnrecordedCreator(token, actor, validIDs)
 			if (isRecordedChild || mayBeChild) && !selectedIDs[GetTokenID(token.Hash)] {
-				return adminapi.ErrRefused.WithDetail("nothing was revoked, because token %s may have replaced the first one in an earlier release, and created others, such as %s: "+
-					`add their IDs, or add --keep-created and see which tokens "shiftkv offboard --no-tokens --dry-run" lists`, id, GetTokenID(token.Hash))
+				return adminapi.ErrRefused.WithDetail("nothing was revoked, because the ID %s of a first token does not select what it created, such as %s: "+
+					`add their IDs, or add --keep-created and decide on the tokens that "shiftkv offboard --no-tokens --dry-run" lists`, id, GetTokenID(token.Hash))
 			}
 		}
 	}

@@ -28,7 +28,7 @@ func describeSettings(settings wire.Settings) adminapi.Settings {
 		RelocateBefore: convertTimestamp(settings.RelocateBefore), RelocatePrefix: settings.RelocatePrefix, Faults: placement.GetFaults(settings),
 		RotationVersion: settings.RotationVersion, RelocationVersion: settings.RelocationVersion,
 		RelayoutVersion: settings.RelayoutVersion, RelayoutCutoff: convertTimestamp(settings.RelayoutCutoff), EarlierCutoffs: earlierCutoffs,
-		RelayoutJob: settings.RelayoutJob, RecordsRelayoutJob: settings.Format >= wire.SafetyFormat,
+		RelayoutJob: settings.RelayoutJob, RecordsRelayoutJob: settings.Format >= wire.SafetyFormat, KeyCutoff: convertTimestamp(settings.KeyCutoff),
 	}
 }
 
@@ -130,6 +130,9 @@ func planMaintenance(settings wire.Settings, request adminapi.MaintenanceRequest
 	if latestCutoff := now.Add(wire.CutoffMargin + wire.MaxClockSkew); request.Cutoff.After(latestCutoff.ToTime()) {
 		return settings, publicapi.ErrMalformedRequest.WithDetail("the cutoff %s is in the future: the cluster time is %s",
 			request.Cutoff.Format(time.RFC3339), now.ToTime().Format(time.RFC3339))
+	}
+	if request.SetsKeyCutoff && settings.Format >= wire.SafetyFormat {
+		settings.KeyCutoff = now
 	}
 	if !request.Relocate {
 		return settings.RequestRotation(now, version), nil

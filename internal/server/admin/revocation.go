@@ -43,8 +43,8 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 	version, err := s.updateCatalog(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
 		revoked, update, err = planRevocation(catalog, actor, request, now)
 		if err == nil && len(request.IDs) > 0 && !request.KeepsCreated {
-			stored, origin := slices.Collect(catalog.Tokens), s.getTokenOrigin(catalog)
-			if err = checkFirstTokenReplacements(stored, revoked, actor, request.IDs, origin); err == nil && origin.FirstVersion == 0 {
+			stored := slices.Collect(catalog.Tokens)
+			if err = checkFirstTokenChildren(stored, revoked, actor, request.IDs); err == nil && s.getTokenOrigin(catalog).FirstVersion == 0 {
 				err = checkFormat1Children(stored, revoked, actor)
 			}
 		}

@@ -76,8 +76,8 @@ func TestRosterIsTheSameInEveryTextForm(t *testing.T) {
 	first, _ := ParsePublicKey(firstKey)
 	second, _ := ParsePublicKey(secondKey)
 	expected := []RosterEntry{
-		{"192.0.2.1:7001", "https://kv1.example.org", first, "rack-1", "no"},
-		{"[2001:db8::2]:7001", "http://[2001:db8::2]:7000", second, "2001:db8::2", ""},
+		{"192.0.2.1:7001", "https://kv1.example.org", first, "rack-1", "no", 0},
+		{"[2001:db8::2]:7001", "http://[2001:db8::2]:7000", second, "2001:db8::2", "", 0},
 	}
 	firstEntry, err := FormatRoster(expected[0])
 	requireNoError(t, err)

@@ -166,7 +166,7 @@ func formatConstantPart(genesis wire.Genesis) ([]byte, error) {
 		if int(node.ID) != index || len(node.PublicKeys) != 1 || node.IsDraining {
 			return nil, fmt.Errorf("the node at index %d must have that ID and one public key, and must not be draining", index)
 		}
-		entry := RosterEntry{node.Address, node.PublicURL, node.PublicKeys[0], node.Host, node.Zone}
+		entry := RosterEntry{node.Address, node.PublicURL, node.PublicKeys[0], node.Host, node.Zone, 0}
 		entries = append(entries, encodeRosterEntry(entry))
 	}
 	content, err := encodeYAML(encoded)

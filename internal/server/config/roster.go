@@ -19,6 +19,8 @@ type RosterEntry struct {
 	PublicKey wire.PublicKey
 	Host      string
 	Zone      string
+	// KeyCreatedAt is zero in a cluster file, and in an entry of an earlier release.
+	KeyCreatedAt wire.Timestamp
 }
 
 // ToNode returns the entry as the node with the given ID.
@@ -57,7 +59,7 @@ func readRosterEntries(file *document, items []*yaml.Node) []RosterEntry {
 	publicKeys := duplicateDetector[wire.PublicKey]{}
 	entries := make([]RosterEntry, len(items))
 	for index, item := range items {
-		fields := file.readMapping(item, "address", "public_url", "public_key", "host", "zone")
+		fields := file.readMapping(item, "address", "public_url", "public_key", "host", "zone", "key_created_at")
 		entry := RosterEntry{
 			Address:   readRequired(fields, "address", ParsePeerAddress),
 			PublicURL: readRequired(fields, "public_url", ParsePublicURL),
@@ -65,6 +67,7 @@ func readRosterEntries(file *document, items []*yaml.Node) []RosterEntry {
 			Zone:      readOptional(fields, "zone", parseText, ""),
 		}
 		entry.Host = readOptional(fields, "host", parseText, GetDefaultHost(entry.Address))
+		entry.KeyCreatedAt = readOptional(fields, "key_created_at", ParseTimestamp, 0)
 		addresses.checkField(fields, "address", entry.Address)
 		publicURLs.checkField(fields, "public_url", entry.PublicURL)
 		publicKeys.checkField(fields, "public_key", entry.PublicKey)
@@ -74,15 +77,20 @@ func readRosterEntries(file *document, items []*yaml.Node) []RosterEntry {
 }
 
 type encodedRosterEntry struct {
-	Address   string `yaml:"address"`
-	PublicURL string `yaml:"public_url"`
-	PublicKey string `yaml:"public_key"`
-	Host      string `yaml:"host,omitempty"`
-	Zone      string `yaml:"zone,omitempty"`
+	Address      string `yaml:"address"`
+	PublicURL    string `yaml:"public_url"`
+	PublicKey    string `yaml:"public_key"`
+	Host         string `yaml:"host,omitempty"`
+	Zone         string `yaml:"zone,omitempty"`
+	KeyCreatedAt string `yaml:"key_created_at,omitempty"`
 }
 
 func encodeRosterEntry(entry RosterEntry) encodedRosterEntry {
-	return encodedRosterEntry{entry.Address, entry.PublicURL, FormatPublicKey(entry.PublicKey), entry.Host, entry.Zone}
+	encoded := encodedRosterEntry{entry.Address, entry.PublicURL, FormatPublicKey(entry.PublicKey), entry.Host, entry.Zone, ""}
+	if entry.KeyCreatedAt != 0 {
+		encoded.KeyCreatedAt = formatTimestamp(entry.KeyCreatedAt)
+	}
+	return encoded
 }
 
 // FormatRoster returns entries as a roster file. The concatenation of two roster files is a roster file.

@@ -10,7 +10,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 	"github.com/jorvik-press/shiftkv/internal/server/storage"
 )
@@ -65,7 +67,7 @@ func Initialize(options InitializeOptions) (_ config.RosterEntry, err error) {
 	if entry.PublicKey, err = config.CreateKeyFile(keyPath); err != nil {
 		return entry, describeExistingNode(err)
 	}
-	createdPaths = append(createdPaths, keyPath)
+	createdPaths, entry.KeyCreatedAt = append(createdPaths, keyPath), wire.NewTimestamp(time.Now())
 	if err := config.WriteNode(configPath, configuration); err != nil {
 		return entry, describeExistingNode(err)
 	}
@@ -99,7 +101,7 @@ func LoadInitializedEntry(options InitializeOptions) (config.RosterEntry, error)
 	if len(entries) != 1 || !slices.Contains(ownKeys, entries[0].PublicKey) {
 		return expected, fmt.Errorf("%s is not the entry of the key in %s", entryPath, configuration.KeyFile)
 	}
-	if expected.PublicKey = entries[0].PublicKey; expected != entries[0] {
+	if expected.PublicKey, expected.KeyCreatedAt = entries[0].PublicKey, entries[0].KeyCreatedAt; expected != entries[0] {
 		return expected, fmt.Errorf("%s has another address, public URL, host or zone", entryPath)
 	}
 	return expected, nil
