@@ -44,7 +44,8 @@ func TestChildrenOfTheRevokedFirstTokenNeedADecision(t *testing.T) {
 	c := startCluster(t, 1)
 	firstID, child := getTokenID(c.token), c.createToken(c.token, "deploy-bot")
 	c.token = c.createToken(c.token, "alice")
-	c.runCommand("token revoke", firstID)
+	c.startCommand(c.token, "token revoke", firstID).requireExit(t, 1, "such as "+getTokenID(child))
+	c.runCommand("token revoke --keep-created", firstID)
 	c.requireListed(true, getTokenID(child))
 	c.requireListed(false, getTokenID(child), "--keep-token", firstID)
 }
