@@ -40,7 +40,7 @@ func (f *fakeFeed) respond(body []byte) behaviour {
 	}
 	cursor, _ := publicapi.DecodeCursor(request.Cursor)
 	for shard := wire.ShardID(1); request.Cursor == "" && shard <= feedShardCount; shard++ {
-		cursor.Shards = append(cursor.Shards, wire.ShardCursor{Shard: shard})
+		cursor.Shards = append(cursor.Shards, wire.ShardCursor{Shard: shard, IsScanning: true})
 	}
 	response := publicapi.ChangesResponse{IsCaughtUp: true}
 	for index := range cursor.Shards {
@@ -50,6 +50,7 @@ func (f *fakeFeed) respond(body []byte) behaviour {
 		case shard.Position.Generation == 0:
 			shard.Position.Generation, response.IsCaughtUp = 1, false
 		case shard.Position.Sequence < f.changeCount:
+			shard.IsScanning = false
 			shard.Position.Sequence++
 			response.Changes = append(response.Changes, publicapi.Change{JSONKey: publicapi.NewJSONKey(fmt.Sprint(shard.Shard)), Version: shard.Position.Sequence})
 			response.IsCaughtUp = false
@@ -155,7 +156,7 @@ func TestUnavailableShardDelaysNoOtherAndLosesNothing(t *testing.T) {
 			t.Fatalf("got %v, expected ErrUnavailable", err)
 		}
 		consumer.requireVersions(feedShardCount-1, 5)
-		if last := consumer.last; last.IsCaughtUp || !last.CompleteUntil.IsZero() || slices.IndexFunc(last.ShardsCompleteUntil, time.Time.IsZero) != 6 {
+		if last := consumer.last; last.HasAllCurrentKeys || last.IsCaughtUp || !last.CompleteUntil.IsZero() || slices.IndexFunc(last.ShardsCompleteUntil, time.Time.IsZero) != 6 {
 			t.Errorf("the last batch is %+v, expected that only shard 7 is incomplete", last)
 		}
 		source.update(func() { source.unavailableShard = 0 })

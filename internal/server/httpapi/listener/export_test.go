@@ -38,3 +38,5 @@ func (listener *Listener) EvictFirstConnection() *Connection {
 	table.evict(evicted)
 	return evicted
 }
+
+func CountAcceptors() int { return countAcceptors() }

@@ -16,6 +16,8 @@ import (
 type http1Parser struct {
 	reader *bufio.Reader
 	parsed fasthttp.Request
+	// parsedSize counts the bytes that parsed has seen. fasthttp keeps a buffer for each field index, so that bounds its memory.
+	parsedSize int
 	// request is the result of readRequest.
 	request Request
 }
@@ -40,6 +42,8 @@ func (parser *http1Parser) release() {
 	http1Parsers.Put(parser)
 }
 
+func (parser *http1Parser) releaseBuffers() { parser.parsed, parser.parsedSize = fasthttp.Request{}, 0 }
+
 // hasCompleteReadHeader reports whether the input starts with GET or HEAD, and readRequest will need no more of it.
 func (parser *http1Parser) hasCompleteReadHeader() bool {
 	input, _ := parser.reader.Peek(parser.reader.Buffered())
@@ -48,16 +52,20 @@ func (parser *http1Parser) hasCompleteReadHeader() bool {
 
 // readRequest reads the header, and sets all fields of request that follow from it.
 func (parser *http1Parser) readRequest() error {
+	if parser.parsedSize > maxParsedSize {
+		parser.releaseBuffers()
+	}
 	header := &parser.parsed.Header
 	header.EnableNormalizing()
 	err := header.Read(parser.reader)
+	parser.parsedSize += len(header.RawHeaders())
 	// The last line break ends the header.
 	if err == nil && bytes.Count(header.RawHeaders(), []byte("\n"))-1+len(header.PeekTrailerKeys()) > maxHeaderFieldCount {
 		err = errTooManyFields
 	}
 	if err != nil {
 		// fasthttp keeps the memory of each field that it has parsed, and the close of the connection may linger.
-		parser.parsed = fasthttp.Request{}
+		parser.releaseBuffers()
 		return err
 	}
 	// The names that were received are canonical now, and so are those that handlers look up.

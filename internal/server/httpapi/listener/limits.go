@@ -23,6 +23,8 @@ const (
 	maxHeaderSize = 8 << 10
 	// maxHeaderFieldCount bounds the parsed form of an HTTP/1.1 header, in which a field of 4 bytes takes about 80.
 	maxHeaderFieldCount = 100
+	// A parser allocates its buffers again after headers of maxParsedSize bytes in total.
+	maxParsedSize = 2 * maxHeaderSize
 	// A request that has used half of its timeout before it starts is refused.
 	MaxReadAge  = api.ReadTimeout / 2
 	MaxWriteAge = api.WriteTimeout / 2

@@ -100,11 +100,13 @@ func (listener *Listener) GetConnections() *ConnectionTable { return listener.co
 // Start serves connections until Shutdown.
 func (listener *Listener) Start() {
 	go listener.netHTTP.serve()
-	for range countShares(runtime.GOMAXPROCS(0), processorsPerAcceptor) {
+	for range countAcceptors() {
 		go listener.acceptConnections()
 	}
 	go listener.connections.expireIdleConnections()
 }
+
+func countAcceptors() int { return countShares(runtime.GOMAXPROCS(0), processorsPerAcceptor) }
 
 func (listener *Listener) acceptConnections() {
 	refusal := NewProblemResponse(publicapi.ErrOverloaded.WithDetail("the node has too many connections"))

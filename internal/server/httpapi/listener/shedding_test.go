@@ -5,7 +5,6 @@ import (
 	"io"
 	"math"
 	"net"
-	"runtime"
 	"strconv"
 	"testing"
 	"time"
@@ -143,7 +142,7 @@ func TestQueuedHandshakesAreRefusedAndCounted(t *testing.T) {
 		if err == nil {
 			apitest.RequireNoError(t, socket.Close())
 			break
-		} else if expectedCount >= connectionCount+runtime.GOMAXPROCS(0) {
+		} else if expectedCount >= connectionCount+listener.CountAcceptors() {
 			t.Fatalf("handshakes still fail with free slots: %v", err)
 		}
 	}
