@@ -136,20 +136,15 @@ func (c *Coordinator) AuthorizeAfter(refresh func(done func(error)), hash wire.D
 	})
 }
 
-// isFrozen lets a successor that awaits the retirement repeat its restore, which refuses other writes itself.
-func (c *Coordinator) isFrozen() bool {
-	catalog := c.directory.Catalog
-	return catalog.Succession.IsFrozen || catalog.Succession.AwaitsRetirement && !catalog.Restore.RefusesWrites()
-}
-
 // AuthorizeKeys checks that a token may write every key, and returns the catalog version that says so.
 // createsOnly means that the shard will refuse the request for each key that exists at the commit.
-func (c *Coordinator) AuthorizeKeys(hash wire.Digest, keys []string, createsOnly bool, done func(wire.Version, error)) {
+// isRestore means that only a restoring shard will accept it.
+func (c *Coordinator) AuthorizeKeys(hash wire.Digest, keys []string, createsOnly, isRestore bool, done func(wire.Version, error)) {
 	c.Authorize(hash, wire.RoleWrite, func(token wire.Token, err error) {
 		isOutside := func(key string) bool { return !token.CoversKey(key) }
 		if err == nil && (token.IsCreateOnly && !createsOnly || slices.ContainsFunc(keys, isOutside)) {
 			err = api.ErrForbidden
-		} else if err == nil && c.isFrozen() {
+		} else if succession := &c.directory.Catalog.Succession; err == nil && (succession.IsFrozen || succession.AwaitsRetirement && !isRestore) {
 			err = api.ErrFrozen
 		}
 		done(c.directory.Catalog.Version, err)

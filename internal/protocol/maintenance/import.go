@@ -94,11 +94,12 @@ func (i *Importer) Import(request api.ImportRequest, done func(api.ImportResult,
 	for position, entry := range request.Entries {
 		keys[position] = entry.Key
 	}
+	isRestore := request.RestoreGeneration != 0
 	authorize := func(isRetry bool, done func(wire.Version, error)) {
 		if isRetry {
-			i.Authorizer.RefreshCatalog(func(error) { i.Authorizer.AuthorizeKeys(request.TokenHash, keys, request.CreatesOnly(), done) })
+			i.Authorizer.RefreshCatalog(func(error) { i.Authorizer.AuthorizeKeys(request.TokenHash, keys, request.CreatesOnly(), isRestore, done) })
 		} else {
-			i.Authorizer.AuthorizeKeys(request.TokenHash, keys, request.CreatesOnly(), done)
+			i.Authorizer.AuthorizeKeys(request.TokenHash, keys, request.CreatesOnly(), isRestore, done)
 		}
 	}
 	start := func(err error) {
@@ -109,7 +110,7 @@ func (i *Importer) Import(request api.ImportRequest, done func(api.ImportResult,
 		}
 	}
 	authorize(false, func(_ wire.Version, err error) {
-		if err != nil || request.RestoreGeneration != 0 {
+		if err != nil || isRestore {
 			start(err)
 		} else {
 			i.CheckRestore(start)

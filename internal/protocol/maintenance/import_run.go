@@ -17,7 +17,7 @@ import (
 // Authorizer checks the requests of an Importer. A coordinator implements it.
 type Authorizer interface {
 	CheckWriteIDs(ids ...wire.WriteID) error
-	AuthorizeKeys(hash wire.Digest, keys []string, createsOnly bool, done func(wire.Version, error))
+	AuthorizeKeys(hash wire.Digest, keys []string, createsOnly, isRestore bool, done func(wire.Version, error))
 	RefreshCatalog(done func(error))
 }
 

@@ -98,6 +98,8 @@ func (r *Resetter) commitReset(request api.ResetRequest, version wire.Version, s
 	restore := r.directory.Catalog.Restore
 	generation := max(request.MinGeneration, restore.MaxGeneration+1, r.directory.GetDescriptor(request.Shard).Group.Epoch.GetGeneration()+1)
 	restore.RaiseGeneration(generation, r.endpoint.GetRecordedTime())
+	// The shard's keys may now differ from those of the last restore's source.
+	restore.SourceChangeCount = 0
 	// The reset may discard keys that a running restore has stored, so that run must not reach wire.RestoreOpening.
 	if restore.RefusesWrites() {
 		restore.RunID = strings.TrimSuffix(restore.RunID, resetRunSuffix) + resetRunSuffix

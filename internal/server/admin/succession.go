@@ -100,7 +100,7 @@ func (s *Service) checkSuccessorIsCurrent(ctx context.Context, catalog api.Catal
 			"or add --accept-data-loss", silentShardCount.Load())
 	case restoredCount == 0:
 		return adminapi.ErrRefused.WithDetail(`the successor may lack changes, because the file has no source_change_count. It is not from "shiftkv cluster succeed", `+
-			"or the restore has kept extra keys, or was from a point in time, a salvage or a backup of an earlier release: %s", advice)
+			"or a shard was reset, or the restore has kept extra keys, or was from a point in time, a salvage or a backup of an earlier release: %s", advice)
 	case restoredCount != wire.ChangeCount(changeCount.Load()):
 		return adminapi.ErrRefused.WithDetail("the successor may lack changes, because keys have changed here since its backup started: %s", advice)
 	}

@@ -74,6 +74,16 @@ class ScriptedNodeTest(unittest.TestCase):
                 self.assertEqual((reader.get_cluster_id(), reader.get("key").value.decode()), (NEW_ID, NEW_ID))
                 self.assertEqual(len(reader._binding.cluster.endpoints), 1)
 
+    def test_retired_plain_urls_delay_no_call(self) -> None:
+        self.enterContext(mock.patch("shiftkv._binding.PROBE_INTERVAL_SECONDS", 10 * TIMEOUT_SECONDS))
+        endpoint_list = {**SUCCESSOR_LIST, "urls": [self.start_node(SUCCESSOR)]}
+        retired_url = self.start_node(create_node(OLD_ID, endpoint_list))
+        client = create_client([retired_url])
+        self.move_client(client)
+        # A call that waits for an interval times out.
+        self.enterContext(mock.patch("shiftkv._failover.FAST_INTERVAL_SECONDS", 2 * TIMEOUT_SECONDS))
+        self.assertEqual({client.get("key").value.decode() for _ in range(20)}, {NEW_ID})
+
     def test_one_address_moves_a_client_only_if_no_two_others_contradict_it(self) -> None:
         self.enterContext(mock.patch("shiftkv._list_confirmation.FETCH_TIMEOUT_SECONDS", TIMEOUT_SECONDS))
         claimant = self.start_node(SUCCESSOR)

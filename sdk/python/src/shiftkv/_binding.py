@@ -21,6 +21,8 @@ from ._list_confirmation import CONFIRMATION_COUNT, confirm_list, fetch_list, is
 
 # Follows a lookup that has found no successor.
 LOOKUP_INTERVAL_SECONDS = 1.0
+# The minimum interval between two calls that test whether the plain URLs lead to the successor.
+PROBE_INTERVAL_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -65,7 +67,7 @@ class Binding:
         self._pending_writes: set[Attempt] = set()
         # The cluster that was last seen at each endpoint.
         self._cluster_ids: dict[Endpoint, str] = {}
-        self._next_lookup_time = 0.0
+        self._next_lookup_time = self._next_probe_time = 0.0
         self._move_lock = threading.Lock()
         self._load_cache_file()
 
@@ -114,6 +116,13 @@ class Binding:
         if self._adopt_successor(document):
             self._next_lookup_time = 0.0
             self._save_cache_file(document)
+
+    def claim_probe(self, now: float) -> bool:
+        """Report whether a call should start with a plain URL, which may still lead to the predecessor."""
+        if not self.cluster.fixed_endpoints or now < self._next_probe_time:
+            return False
+        self._next_probe_time = now + PROBE_INTERVAL_SECONDS
+        return True
 
     def record_answer(self, attempt: Attempt) -> None:
         """Stop using a successor's own URLs if the plain ones now lead there."""

@@ -42,6 +42,7 @@ class Call:
         self._retry_times: dict[Endpoint, float] = {}
         self._cluster_retry_time = 0.0
         self._attempt_count = 0
+        self._probed_endpoint: Endpoint | None = None
         self._last_attempt_time = self._deadline = float("-inf")
 
     def wait_for_result(self, decode_reply: Callable[[Reply], Result | None], timeout_seconds: float) -> Result:
@@ -104,12 +105,17 @@ class Call:
         if cluster is not self._cluster:
             idle_endpoints = [endpoint for endpoint in cluster.endpoints if endpoint not in self._pending_attempts]
             self._cluster, self._idle_endpoints = cluster, deque(random.sample(idle_endpoints, len(idle_endpoints)))
-        # Every second attempt prefers a plain URL to a successor's own.
-        preferred = cluster.fixed_endpoints if self._attempt_count % 2 == 1 else ()
-        candidates = itertools.chain(filter(preferred.__contains__, self._idle_endpoints), self._idle_endpoints)
+        # The plain URLs were last seen at a predecessor, but the successor's own may be unreachable. So they alternate.
+        is_small = len(self._request.body or b"") <= LARGE_BODY_SIZE
+        is_probe = self._attempt_count == 0 and is_small and self._binding.claim_probe(now)
+        prefers_fixed = (self._attempt_count % 2 == 1) != (is_probe or self._probed_endpoint is not None)
+        preferred = (idle for idle in self._idle_endpoints if (idle in cluster.fixed_endpoints) == prefers_fixed)
+        candidates = itertools.chain(preferred if cluster.fixed_endpoints else (), self._idle_endpoints)
         endpoint = next((idle for idle in candidates if self._retry_times.get(idle, now) <= now), None)
         if endpoint is None:
             return
+        if is_probe:
+            self._probed_endpoint = endpoint
         request = self._request
         if self._attempt_count > 0 and request.method == "GET":
             attempt_kind = "hedge" if self._pending_attempts else "retry"
@@ -133,6 +139,8 @@ class Call:
 
     def _record_failure(self, endpoint: Endpoint, reply: Reply) -> None:
         del self._pending_attempts[endpoint]
+        if self._attempt_count == 1 and endpoint == self._probed_endpoint:
+            self._last_attempt_time = float("-inf")
         if self._cluster and endpoint in self._cluster.endpoints:
             self._idle_endpoints.append(endpoint)
         self._retry_times[endpoint] = time.monotonic() + reply.retry_after_seconds
