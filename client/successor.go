@@ -85,17 +85,15 @@ func (client *Client) checkFailure(result WriteResult, err error) (WriteResult, 
 	return result, err
 }
 
-// writeAndCheckFailure has the successor confirm a conflict of a write from before the move. A 421 describes only a
-// proxy's last transmission, so the predecessor may have saved an earlier one, unless it was retired by then.
+// writeAndCheckFailure makes a conflict unknown if a predecessor may have received its ID and saved the write. An earlier
+// process may have sent a caller's ID there, and a 421 describes only a proxy's last transmission.
 func (client *Client) writeAndCheckFailure(ctx context.Context, key string, request *request, options []WriteOption) (WriteResult, error) {
 	result, err := client.checkFailure(client.write(ctx, key, request, options))
-	if result.Outcome != OutcomeFailed || !errors.Is(err, ErrConflict) {
+	if problem, isProblem := errors.AsType[*Problem](err); result.Outcome != OutcomeFailed || !isProblem || !problem.MayPredecessorSave {
 		return result, err
 	}
-	if id, parseErr := publicapi.ParseWriteID(result.WriteID); parseErr == nil && client.cluster.hasMovedSince(wire.WriteID(id).GetTimestamp()) {
-		if resolved, _ := client.Resolve(ctx, key, result.WriteID); resolved.Outcome != OutcomeFailed {
-			return WriteResult{Outcome: OutcomeUnknown, WriteID: result.WriteID}, ErrClusterChanged
-		}
+	if id, _ := publicapi.ParseWriteID(result.WriteID); request.isIDReused || client.cluster.hasMovedSince(wire.WriteID(id).GetTimestamp()) {
+		return WriteResult{Outcome: OutcomeUnknown, WriteID: result.WriteID}, ErrClusterChanged
 	}
 	return result, err
 }

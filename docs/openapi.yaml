@@ -1037,6 +1037,7 @@ components:
         shard: {type: integer}
         write_id: {type: string}
         outcome: {type: string, enum: [failed, unknown, not_attempted, expired]}
+        may_predecessor_save: {type: boolean}
     WriteResult:
       type: object
       required: [outcome]
@@ -1150,6 +1151,8 @@ components:
       properties:
         cluster_id: {$ref: "#/components/schemas/ClusterID"}
         successor_id: {$ref: "#/components/schemas/ClusterID"}
+        is_retirement_pending: {type: boolean}
+        retired_predecessors: {type: array, items: {$ref: "#/components/schemas/ClusterID"}}
         catalog_version: {$ref: "#/components/schemas/Version"}
         confirmed_at: {type: string, format: date-time}
         tokens: {type: array, items: {$ref: "#/components/schemas/TokenRecord"}}

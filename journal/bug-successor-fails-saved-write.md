@@ -16,7 +16,7 @@ In a planned move, the successor also accepted writes while the frozen predecess
 | Retired | Accepted | `failed`, if it is from after the successor learned that |
 
 The `token import` of the documented procedures makes both transitions, so those procedures are unchanged. `succeed --predecessor` is for a move without tokens.
-A client whose write conflicts, and whose ID is from before its move, resolves that ID, and so gets the successor's knowledge.
+[Four gaps](bug-succession-disagrees-on-write-ids.md) remained, whose fix also changed how a client learns this after a conflict.
 
 | Option | Verdict |
 |---|---|
@@ -24,8 +24,8 @@ A client whose write conflicts, and whose ID is from before its move, resolves t
 | A read before each client's first write | It adds a round trip to every command, also without any successor. |
 | Report every conflict as `expired` until the retirement | Conditional writes would be useless after a disaster. |
 
-**Cost.** Until the retirement, a write that times out in the successor ends as `unknown`. A client's first conflict after a move takes one more request.
+**Cost.** Until the retirement, a write that times out in the successor ends as `unknown`.
 
-**Limits.** A plain HTTP client whose proxy spans both clusters still gets the successor's 412. An ID counts as the successor's if its clock was ahead by more than the time from the old cluster's freeze to the import.
+**Limits.** An ID counts as the successor's if its clock was ahead by more than the time from the old cluster's freeze to the import.
 
 **Tests.** `TestSuccessorRefusesWritesUntilTheRetirement`, `TestSuccessorFailsNoWriteThatAReturnedPredecessorMayHaveSaved`, and the successor tests of the Python and JavaScript clients.

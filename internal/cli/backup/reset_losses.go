@@ -16,6 +16,8 @@ import (
 type ResetLosses struct {
 	Shard  int
 	Losses []Loss
+	// BackupVersion identifies the backup that supplies the lost keys.
+	BackupVersion wire.Version
 	// UndecidedPath, unless empty, names the file with the values of the undecided writes.
 	UndecidedPath string
 }
@@ -24,6 +26,7 @@ type ResetLosses struct {
 // path starts with pathPrefix. It changes nothing in the cluster.
 func PredictResetLosses(ctx context.Context, scanPage PageScanner, restore adminapi.ShardRestore, pathPrefix string) (result ResetLosses, _ error) {
 	scan := newSurvivorScan(int(restore.Shard), restore.WaivedNodes)
+	result.BackupVersion = restore.BackupVersion
 	scan.IsForReset, scan.BackupVersion, scan.BackupEndVersion = true, restore.BackupVersion, restore.BackupEndVersion
 	shard, err := scanPage.scanShard(ctx, scan, func(adminapi.SurvivorPage) error { return nil })
 	if result.Shard, result.Losses = int(restore.Shard), shard.losses; err == nil {
@@ -57,15 +60,23 @@ func (list ResetLosses) mergeRanges() (merged []wire.KeyRange) {
 	return merged
 }
 
-// IsWithin reports whether other covers every key of list.
+// omitEarlierGroup removes the loss that covers the whole shard, although the shard keeps a state.
+func (list ResetLosses) omitEarlierGroup() ResetLosses {
+	list.Losses = slices.DeleteFunc(slices.Clone(list.Losses), func(loss Loss) bool { return loss.Cause == causeEarlierGroup })
+	return list
+}
+
+// IsWithin reports whether other covers every key of list, which is a result of ListResetLosses.
 func (list ResetLosses) IsWithin(other ResetLosses) bool {
+	other = other.omitEarlierGroup()
 	union := ResetLosses{Losses: slices.Concat(list.Losses, other.Losses)}
 	return slices.Equal(union.mergeRanges(), other.mergeRanges())
 }
 
-// CheckAccepted refuses any loss unless acceptedCode identifies exactly these keys, so that nobody accepts an unknown loss.
+// CheckAccepted refuses any loss unless acceptedCode identifies exactly these keys and this backup, so that nobody accepts an unknown loss.
 func (list ResetLosses) CheckAccepted(acceptedCode string) error {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%d %q", list.Shard, list.mergeRanges()))
+	unreadable := list.omitEarlierGroup()
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %t %q", list.Shard, list.BackupVersion, len(unreadable.Losses) < len(list.Losses), unreadable.mergeRanges()))
 	code := fmt.Sprintf("%x", digest[:4])
 	if len(list.Losses) == 0 || acceptedCode == code {
 		return nil

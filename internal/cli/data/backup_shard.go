@@ -150,6 +150,7 @@ func checkResetResult(restore adminapi.ShardRestore, salvage publicapi.Salvage, 
 		return fmt.Errorf("an earlier run has kept the state at version %d, which may lack writes of this backup: repeat that run's backup and flags", *version)
 	}
 	if losses := backup.ListResetLosses(int(restore.Shard), salvage); !losses.IsWithin(acceptedLosses) {
+		losses.BackupVersion = restore.BackupVersion
 		if err := losses.CheckAccepted(acceptedCode); err != nil {
 			return fmt.Errorf("the reset has affected these keys:\n%w", err)
 		}

@@ -57,7 +57,7 @@ Each of their clients that reaches one of its nodes then moves to it, and never 
 so never run it in a staging cluster. Name further IDs to take over the clients of an abandoned successor too.
 
 This cluster then refuses writes, because the old one would answer reads with older values. "shiftkv token import" ends that,
-and so does a repetition with --predecessor. Give it "retired" once the old cluster is retired or its disks are erased, or
+and so does a repetition with --predecessor. Give it "retired" once every named cluster is retired or its disks are erased, or
 "unreachable" if it is down and you keep clients from reaching it again.
 
 The command prints the endpoint list for "shiftkv cluster retire" and for new apps.`,
@@ -71,11 +71,17 @@ The command prints the endpoint list for "shiftkv cluster retire" and for new ap
 			return err
 		}
 		s.reportf("Cluster %s succeeds %s.", state.ClusterID, strings.Join(state.Predecessors, " and "))
-		if state.AwaitsRetirement {
-			s.reportf("It is %s.", adminapi.AwaitedRetirementText)
-		}
+		s.reportPredecessorState(state.AwaitsRetirement, state.MayPredecessorRun)
 		return s.printJSON(state.Endpoints)
 	})
+}
+
+func (s *session) reportPredecessorState(awaitsRetirement, mayPredecessorRun bool) {
+	if awaitsRetirement {
+		s.reportf("This cluster is %s.", adminapi.AwaitedRetirementText)
+	} else if mayPredecessorRun {
+		s.reportf(`A predecessor may still save writes, so this cluster resolves none as failed. Once all are retired or erased, name each in "shiftkv cluster succeed IDS --predecessor retired".`)
+	}
 }
 
 func newRetireCommand() *cobra.Command {

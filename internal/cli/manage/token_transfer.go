@@ -52,6 +52,8 @@ Only the file of a retired cluster is final. Any other lacks the revocations tha
 		state := "The file is final."
 		if snapshot.SuccessorID == "" {
 			state = "The cluster is not retired, so the file lacks later revocations."
+		} else if snapshot.IsRetirementPending {
+			state = `The retirement is incomplete, so the file opens no successor: repeat "shiftkv cluster retire", and export again.`
 		}
 		s.reportf("Exported %d tokens of cluster %s. %s", len(snapshot.Tokens), snapshot.ClusterID, state)
 		return nil
@@ -117,6 +119,7 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
 	request := adminapi.ImportTokensRequest{ClusterID: snapshot.ClusterID, SuccessorID: snapshot.SuccessorID, AcceptsLaterRevocations: options.acceptsLaterRevocations}
+	request.IsRetirementPending, request.RetiredPredecessors = snapshot.IsRetirementPending, snapshot.RetiredPredecessors
 	var total adminapi.ImportedTokens
 	// The node checks every token before it stores the first.
 	for _, request.IsDryRun = range slices.Compact([]bool{true, options.isDryRun}) {
@@ -126,9 +129,11 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 			if err != nil {
 				return fmt.Errorf("import the tokens: %w", err)
 			}
-			total.StoredCount, total.RevokedCount = total.StoredCount+result.StoredCount, total.RevokedCount+result.RevokedCount
+			result.StoredCount, result.RevokedCount = total.StoredCount+result.StoredCount, total.RevokedCount+result.RevokedCount
+			total = result
 		}
 	}
+	s.reportPredecessorState(total.AwaitsRetirement, total.MayPredecessorRun)
 	format := "Imported %d tokens. Left out %d that this cluster has revoked.\n"
 	if options.isDryRun {
 		format = "Would import %d tokens, and leave out %d that this cluster has revoked.\n"

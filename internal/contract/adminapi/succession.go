@@ -34,7 +34,7 @@ type PredecessorState string
 const (
 	// PredecessorUnreachable means that no client reaches the predecessor, although it may return.
 	PredecessorUnreachable PredecessorState = "unreachable"
-	// PredecessorRetired means that the predecessor can never answer again.
+	// PredecessorRetired means that the clusters in the change's Predecessors can never answer again.
 	PredecessorRetired PredecessorState = "retired"
 )
 
@@ -62,6 +62,7 @@ type Succession struct {
 	Predecessors      []string `json:"predecessors,omitempty"`
 	IsFrozen          bool     `json:"is_frozen"`
 	AwaitsRetirement  bool     `json:"awaits_retirement,omitempty"`
+	MayPredecessorRun bool     `json:"may_predecessor_run,omitempty"`
 	SuccessorID       string   `json:"successor_id,omitempty"`
 	PendingShardCount int      `json:"pending_shard_count"`
 	// Endpoints is the cluster's list, if the change has Predecessors.
@@ -81,6 +82,9 @@ type ImportTokensRequest struct {
 	AcceptsLaterRevocations bool                    `json:"accept_later_revocations"`
 	Tokens                  []publicapi.TokenRecord `json:"tokens"`
 	IsDryRun                bool                    `json:"dry_run"`
+	// IsRetirementPending and RetiredPredecessors are those of the snapshot.
+	IsRetirementPending bool     `json:"is_retirement_pending,omitempty"`
+	RetiredPredecessors []string `json:"retired_predecessors,omitempty"`
 }
 
 func (request ImportTokensRequest) String() string {
@@ -93,6 +97,9 @@ type ImportedTokens struct {
 	StoredCount int `json:"stored_count"`
 	// RevokedCount counts those that a revocation in the importing cluster covers.
 	RevokedCount int `json:"revoked_count"`
+	// AwaitsRetirement and MayPredecessorRun are those of Succession, except in a dry run.
+	AwaitsRetirement  bool `json:"awaits_retirement,omitempty"`
+	MayPredecessorRun bool `json:"may_predecessor_run,omitempty"`
 }
 
 func (result ImportedTokens) String() string {

@@ -19,6 +19,8 @@ type Problem struct {
 	// WriteID and Outcome are set in the response to a write.
 	WriteID string `json:"write_id,omitempty"`
 	Outcome string `json:"outcome,omitempty"`
+	// MayPredecessorSave limits the Outcome of a conflict to this cluster: a predecessor that has received WriteID may have saved it.
+	MayPredecessorSave bool `json:"may_predecessor_save,omitempty"`
 }
 
 // Error quotes the text that came from the network, so that it is safe in a terminal or a log.

@@ -33,8 +33,12 @@ func ParseClusterIDs(texts []string) (ids []string, _ error) {
 type TokenSnapshot struct {
 	ClusterID string `json:"cluster_id"`
 	// SuccessorID is set if the cluster was retired, so that no token can be revoked later.
-	SuccessorID    string `json:"successor_id,omitempty"`
-	CatalogVersion uint64 `json:"catalog_version,string"`
+	SuccessorID string `json:"successor_id,omitempty"`
+	// IsRetirementPending accompanies SuccessorID while a shard has not confirmed the retirement, and so may answer reads.
+	IsRetirementPending bool `json:"is_retirement_pending,omitempty"`
+	// RetiredPredecessors has the cluster's predecessors if it knows that all of them are retired.
+	RetiredPredecessors []string `json:"retired_predecessors,omitempty"`
+	CatalogVersion      uint64   `json:"catalog_version,string"`
 	// ConfirmedAt is a time before which no revocation was complete that Tokens lacks.
 	ConfirmedAt time.Time     `json:"confirmed_at"`
 	Tokens      []TokenRecord `json:"tokens"`

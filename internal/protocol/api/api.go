@@ -196,4 +196,6 @@ type WriteResult struct {
 	Version wire.Version
 	// IsConflict is set by Resolve for a write whose precondition was false.
 	IsConflict bool
+	// MayPredecessorSave is set by Write for a false precondition, if a predecessor cluster may have saved the same ID.
+	MayPredecessorSave bool
 }

@@ -44,7 +44,7 @@ func (w *write) resolveLegacyDerivedID() {
 		if err != nil {
 			w.abort(api.ErrUnavailable)
 		} else {
-			w.done(getWriteResult(result))
+			w.done(getWriteResult(w.coordinator.expireLocalFailure(request.ID, result)))
 		}
 	})
 }

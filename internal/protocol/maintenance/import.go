@@ -97,7 +97,9 @@ func (i *Importer) Import(request api.ImportRequest, done func(api.ImportResult,
 	isRestore := request.RestoreGeneration != 0
 	authorize := func(isRetry bool, done func(wire.Version, error)) {
 		if isRetry {
-			i.Authorizer.RefreshCatalog(func(error) { i.Authorizer.AuthorizeKeys(request.TokenHash, keys, request.CreatesOnly(), isRestore, done) })
+			i.Authorizer.RefreshCatalog(func(error) {
+				i.Authorizer.AuthorizeKeys(request.TokenHash, keys, request.CreatesOnly(), isRestore, done)
+			})
 		} else {
 			i.Authorizer.AuthorizeKeys(request.TokenHash, keys, request.CreatesOnly(), isRestore, done)
 		}

@@ -17,8 +17,8 @@ type Succession struct {
 	SuccessorList []byte
 	// AwaitsRetirement refuses writes and imports, but not restores, because the predecessor still answers reads.
 	AwaitsRetirement bool `format:"8"`
-	// PredecessorWriteTime is the latest time of a write ID that the predecessor may have saved. It is UnboundedTime until
-	// the predecessor is retired.
+	// PredecessorWriteTime is the latest time of a write ID that a predecessor may have saved. It is UnboundedTime until
+	// all of them are retired. Zero, from an earlier format, means the same.
 	PredecessorWriteTime Timestamp `format:"8"`
 }
 
@@ -27,7 +27,12 @@ const UnboundedTime Timestamp = math.MaxInt64
 
 // MayPredecessorSave reports that this cluster cannot tell whether the write with id has failed.
 func (succession *Succession) MayPredecessorSave(id WriteID) bool {
-	return succession.PredecessorWriteTime != 0 && id.GetTimestamp() <= succession.PredecessorWriteTime
+	return succession.MayPredecessorRun() || len(succession.Predecessors) > 0 && id.GetTimestamp() <= succession.PredecessorWriteTime
+}
+
+// MayPredecessorRun reports that some predecessor is not known to be retired.
+func (succession *Succession) MayPredecessorRun() bool {
+	return len(succession.Predecessors) > 0 && (succession.PredecessorWriteTime == 0 || succession.PredecessorWriteTime == UnboundedTime)
 }
 
 // IsRetired reports that the cluster has a successor.

@@ -29,7 +29,12 @@ func (s *Service) ChangeSuccession(ctx context.Context, actor wire.Token, change
 	version, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
 		previous = catalog
 		if record, err = planSuccession(catalog, s.getClusterID(), change); err == nil && len(change.Predecessors) > 0 {
-			err = s.setPredecessorState(ctx, &record, change.PredecessorState, !slices.Contains(catalog.Succession.Predecessors, strings.ToLower(change.Predecessors[0])))
+			ids, _ := publicapi.ParseClusterIDs(change.Predecessors) // planSuccession has checked them.
+			report := predecessorReport{isNewSuccessor: !slices.Contains(catalog.Succession.Predecessors, ids[0]), allowsWrites: change.PredecessorState != ""}
+			if change.PredecessorState == adminapi.PredecessorRetired {
+				report.retiredIDs = ids
+			}
+			err = s.setPredecessorState(ctx, &record, catalog, report)
 		}
 		if err != nil || reflect.DeepEqual(record, catalog.Succession) {
 			return update, err
@@ -45,12 +50,12 @@ func (s *Service) ChangeSuccession(ctx context.Context, actor wire.Token, change
 	gossipEnded := time.After(gossipDuration)
 	result := adminapi.Succession{
 		ClusterID: s.getClusterID(), Predecessors: record.Predecessors, IsFrozen: record.IsFrozen, SuccessorID: record.SuccessorID,
-		AwaitsRetirement: record.AwaitsRetirement,
+		AwaitsRetirement: record.AwaitsRetirement, MayPredecessorRun: record.PredecessorWriteTime == wire.UnboundedTime,
 	}
 	switch {
 	case record.IsRetired():
 		result.PendingShardCount = s.updateDataShards(ctx, &wire.Retirement{CatalogVersion: version})
-	case record.IsFrozen, record.AwaitsRetirement, change.PredecessorState == adminapi.PredecessorUnreachable:
+	case record.IsFrozen, record.AwaitsRetirement, len(change.Predecessors) > 0 && result.MayPredecessorRun:
 		result.PendingShardCount = s.raiseCatalogFloors(ctx, version)
 	}
 	if len(change.Predecessors) > 0 {
@@ -61,22 +66,59 @@ func (s *Service) ChangeSuccession(ctx context.Context, actor wire.Token, change
 	return result, nil
 }
 
-// setPredecessorState records state, or that a new successor awaits the retirement. A retirement is final.
-func (s *Service) setPredecessorState(ctx context.Context, record *wire.Succession, state adminapi.PredecessorState, isNewSuccessor bool) error {
+// predecessorReport is what one request says about the predecessors.
+type predecessorReport struct {
+	isNewSuccessor bool
+	// allowsWrites means that the direct predecessor answers no client.
+	allowsWrites bool
+	// retiredIDs are the clusters that can never answer again.
+	retiredIDs []string
+}
+
+// setPredecessorState applies report to record, which will replace that of catalog. No write ID may be failed in one
+// cluster and saved in another. So the successor expires the IDs from before its opening, and fails none from before the
+// retirement of all predecessors.
+func (s *Service) setPredecessorState(ctx context.Context, record *wire.Succession, catalog api.Catalog, report predecessorReport) error {
 	node, err := s.GetNodeStatus(ctx)
 	if err != nil || node.Formats.Active < wire.SafetyFormat {
 		return err
 	}
-	if isNewSuccessor {
-		record.AwaitsRetirement, record.PredecessorWriteTime = true, wire.UnboundedTime
+	if record.MayPredecessorRun() || len(record.Predecessors) > len(catalog.Succession.Predecessors) {
+		record.PredecessorWriteTime = wire.UnboundedTime
 	}
-	if state != "" {
-		record.AwaitsRetirement = false
+	wasClosed := record.AwaitsRetirement || report.isNewSuccessor
+	record.AwaitsRetirement = wasClosed && !report.allowsWrites
+	isOpening := wasClosed && report.allowsWrites
+	isRetiring := record.MayPredecessorRun() && !slices.ContainsFunc(record.Predecessors, func(id string) bool { return !slices.Contains(report.retiredIDs, id) })
+	if !isOpening && !isRetiring {
+		return nil
 	}
-	if state == adminapi.PredecessorRetired && record.PredecessorWriteTime == wire.UnboundedTime {
-		record.PredecessorWriteTime, err = s.MeasureClusterTime(ctx)
+	now, err := s.MeasureClusterTime(ctx)
+	if err != nil {
+		return err
 	}
-	return err
+	if isRetiring {
+		record.PredecessorWriteTime = now
+	}
+	if isOpening {
+		return s.expireWriteIDs(ctx, catalog.Version, now)
+	}
+	return nil
+}
+
+// expireWriteIDs expires the IDs up to now in every shard. It returns only when a new ID is current even if its time is in whole seconds.
+func (s *Service) expireWriteIDs(ctx context.Context, catalogVersion wire.Version, now wire.Timestamp) error {
+	nextSecond := time.After(now.ToTime().Truncate(time.Second).Add(time.Second).Sub(now.ToTime()))
+	if count := s.updateDataShards(ctx, &wire.RestoreEnd{CatalogVersion: catalogVersion, WriteIDTime: now + 1}); count > 0 {
+		return publicapi.ErrUnavailable.WithDetail("%d shards have not expired the predecessor's write IDs: start their nodes, or restore them", count)
+	}
+	<-nextSecond
+	return nil
+}
+
+// CompleteRetirement reports whether every shard has committed the retirement that the catalog has at version.
+func (s *Service) CompleteRetirement(ctx context.Context, version wire.Version) bool {
+	return s.updateDataShards(ctx, &wire.Retirement{CatalogVersion: version}) == 0
 }
 
 // checkSuccessorIsCurrent refuses unless the keys can no longer change under catalog, and are those at restoredCount.

@@ -43,12 +43,14 @@ func (s *Service) ImportTokens(ctx context.Context, actor wire.Token, request ad
 		if update, result = planTokenImport(catalog, tokens); request.IsDryRun {
 			return api.CatalogUpdate{}, nil
 		}
-		// Only a retired cluster exports a final snapshot, and any other is for a lost one.
-		record, state := catalog.Succession, adminapi.PredecessorUnreachable
-		if isFinal {
-			state = adminapi.PredecessorRetired
+		// A snapshot that is not final is for a lost cluster.
+		record, report := catalog.Succession, predecessorReport{allowsWrites: !isFinal || !request.IsRetirementPending}
+		if isFinal && !request.IsRetirementPending {
+			report.retiredIDs = append([]string{request.ClusterID}, request.RetiredPredecessors...)
 		}
-		if err = s.setPredecessorState(ctx, &record, state, false); !reflect.DeepEqual(record, catalog.Succession) {
+		err = s.setPredecessorState(ctx, &record, catalog, report)
+		result.AwaitsRetirement, result.MayPredecessorRun = record.AwaitsRetirement, record.PredecessorWriteTime == wire.UnboundedTime
+		if !reflect.DeepEqual(record, catalog.Succession) {
 			update.Succession = &record
 		}
 		return update, err

@@ -23,7 +23,7 @@ const WRITE_ID_HEADER = "Idempotency-Key";
 /** A `failed` result has no `error` if it is the answer to a resolve request, unless its precondition was false. */
 type Result =
   | { outcome: "saved"; version: bigint }
-  | { outcome: "failed"; error: ShiftKVError | undefined }
+  | { outcome: "failed"; error: ShiftKVError | undefined; mayPredecessorSave?: boolean }
   | { outcome: "unknown"; error: ShiftKVError };
 
 export type Mutation = { method: "PUT"; value: Value } | { method: "DELETE"; allowsRecreation: boolean };
@@ -55,10 +55,10 @@ export class Writer {
         result = await confirmWrite(call, request);
       }
       result = this.checkFailure(result, writeId);
-      if (result.outcome === "failed" && this.transport.cluster.listClustersLeftSince(writeId).length > 0) {
-        // A 421 describes only a proxy's last transmission. The successor knows whether an earlier one may be saved.
-        const resolution = await this.resolveWrite(key, writeId, options).catch(() => undefined);
-        result = resolution?.outcome === "failed" ? result : createMovedResult();
+      // An earlier process may have sent a caller's ID to a predecessor, and a 421 describes only a proxy's last transmission.
+      if (result.outcome === "failed" && result.mayPredecessorSave) {
+        const hasMoved = this.transport.cluster.listClustersLeftSince(writeId).length > 0;
+        result = isIdReused || hasMoved ? createMovedResult() : result;
       }
       if (result.outcome === "saved") {
         return { ...result, writeId };
@@ -150,7 +150,7 @@ async function settleWrite(
   if (result.outcome === "unknown") {
     return { outcome: "unknown", error: cause };
   }
-  return result.outcome === "saved" ? result : { outcome: "failed", error: result.error ?? cause };
+  return result.outcome === "saved" ? result : { ...result, error: result.error ?? cause };
 }
 
 /** Waits for a final outcome, from `resolveRequest` or from a write attempt that is still in progress. */
@@ -200,7 +200,7 @@ function decodeResult({ request, reply }: CompletedAttempt): Result | undefined 
     return { outcome: "failed", error: new ShiftKVError("precondition-failed", "the precondition was false") };
   }
   if (fields.outcome === "failed") {
-    return { outcome: "failed", error: reply.error };
+    return { outcome: "failed", error: reply.error, mayPredecessorSave: fields.may_predecessor_save === true };
   }
   if (fields.outcome === "expired") {
     const error = new ShiftKVError("write-id-expired", "the write ID is older than the results that the shard keeps");

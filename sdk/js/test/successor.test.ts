@@ -57,6 +57,11 @@ test("a client moves to a successor, and never goes back", async (t) => {
   await runCommand(successor, "token", "import", "--accept-later-revocations", getPath("tokens"));
   const movingClient = new Client({ endpoints: successor.endpoints, token });
   await assert.rejects(movingClient.put("name", "stale", { ifVersion: version }), { outcome: "unknown" });
+  await setTimeout(2); // The time of the next write ID must follow the move.
+  await assert.rejects(movingClient.put("name", "stale", { ifVersion: version }), { outcome: "failed" });
+  // An earlier process may have sent a caller's ID to the old cluster.
+  const repetition = movingClient.put("name", "stale", { ifVersion: version, writeId: createWriteId() });
+  await assert.rejects(repetition, { outcome: "unknown" });
 
   await runCommand(old, "cluster", "retire", "--accept-data-loss", getPath("successor"));
   await runCommand(old, "token", "export", getPath("tokens"));

@@ -66,3 +66,5 @@ class SuccessorTest(unittest.TestCase):
         time.sleep(0.002)  # The time of the next write ID must follow the move.
         with self.assertRaises(shiftkv.ConflictError):
             client.put("name", "stale", if_version=self.version)
+        with self.assertRaises(shiftkv.WriteUnknownError):
+            client.put("name", "stale", if_version=self.version, write_id=shiftkv.create_write_id())

@@ -70,6 +70,8 @@ type Backend struct {
 	Imports         []api.ImportRequest
 	MetadataUpdates []wire.MetadataUpdate
 	ImportError     error
+	// MetadataError is the result of UpdateMetadata.
+	MetadataError error
 	// RunError and ResolveError, unless nil, fail every call of UpdateImportRun and Resolve.
 	RunError, ResolveError error
 

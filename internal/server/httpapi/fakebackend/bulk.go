@@ -42,7 +42,7 @@ func (backend *Backend) ListOpenImports(_ []wire.ShardID, done func([]api.OpenIm
 // UpdateMetadata implements api.Operations. It only records the update.
 func (backend *Backend) UpdateMetadata(_ wire.ShardID, update wire.MetadataUpdate, done func(error)) {
 	backend.MetadataUpdates = append(backend.MetadataUpdates, update)
-	done(nil)
+	done(backend.MetadataError)
 }
 
 // ConfirmZones implements api.Operations.

@@ -21,6 +21,7 @@ func (backend *Backend) GetCatalog(_ bool, done func(api.Catalog, error)) {
 	done(api.Catalog{
 		Version: 1, Nodes: backend.Status.Nodes, Tokens: maps.Values(backend.tokens), InitialKeys: slices.Values([]api.InitialKey{}),
 		History:     emptyHistory{},
+		Succession:  backend.Status.Succession,
 		GetAuditLog: func() api.AuditLog { return log },
 	}, nil)
 }

@@ -35,7 +35,8 @@ type Handler struct {
 	uploads                  uploadTable
 	readCalls                sync.Pool
 	// retirement is nil until the cluster has a successor.
-	retirement atomic.Pointer[retirement]
+	retirement           atomic.Pointer[retirement]
+	isRetirementComplete atomic.Bool
 }
 
 // Config configures a Handler.

@@ -2,6 +2,7 @@ package publichandler
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"net/http"
@@ -17,6 +18,9 @@ import (
 
 // tokenPageSize ends a page of a token snapshot once the tokens' encodings reach that size.
 const tokenPageSize = 1 << 20
+
+// retirementTimeout bounds the delay that an unavailable shard adds to the token snapshot of a retired cluster.
+const retirementTimeout = 3 * time.Second
 
 // retirement is immutable.
 type retirement struct {
@@ -65,11 +69,27 @@ func (handler *Handler) serveTokenSnapshot(request *listener.Request, token wire
 			// The confirmation of token, which has brought the catalog up to date, started after the request.
 			ConfirmedAt: request.GetReadTime().UTC().Truncate(time.Second),
 		}
+		if page.IsRetirementPending = catalog.Succession.IsRetired() && !handler.completeRetirement(catalog.Version); !catalog.Succession.MayPredecessorRun() {
+			page.RetiredPredecessors = catalog.Succession.Predecessors
+		}
 		if !isEmpty {
 			addTokenPage(&page, catalog, after)
 		}
 		return listener.NewJSONResponse(page)
 	})
+}
+
+// completeRetirement reports whether every shard has the retirement of the catalog at version.
+func (handler *Handler) completeRetirement(version wire.Version) bool {
+	if handler.isRetirementComplete.Load() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(handler.node.Lifetime, retirementTimeout)
+	defer cancel()
+	service := admin.Service{Backend: handler.node.Backend, Genesis: wire.Genesis{ShardCount: handler.reader.shardCount}}
+	isComplete := service.CompleteRetirement(ctx, version)
+	handler.isRetirementComplete.CompareAndSwap(false, isComplete)
+	return isComplete
 }
 
 // addTokenPage adds the first tokens whose hashes are greater than after.

@@ -37,7 +37,9 @@ func (handler *Handler) serveWrite(request *listener.Request, pathSuffix, query 
 	case id == wire.WriteID{} && isRefusedByEveryNode(problem):
 		return newWriteProblemResponse(problem, "", api.OutcomeFailed)
 	default:
-		return newWriteProblemResponse(problem, formatWriteID(id), cmp.Or(result.Outcome, api.OutcomeNotAttempted))
+		marked := *problem
+		marked.MayPredecessorSave = result.MayPredecessorSave
+		return newWriteProblemResponse(&marked, formatWriteID(id), cmp.Or(result.Outcome, api.OutcomeNotAttempted))
 	}
 }
 

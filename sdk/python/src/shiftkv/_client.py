@@ -128,21 +128,22 @@ class Client:
         headers = {**self._format_authorization(), **write_headers, "Idempotency-Key": write_id}
         # If a proxy removed the ID from the headers and lost the response, `resolve` would call a saved write failed.
         target = "/v1/kv?" + urlencode({"write_id": write_id, "key": encode_key(key)})
-        request = Request(method, target, headers, body)
-        try:
-            return self._wait_for_outcome(request, write_id)
-        except ConflictError:
-            # A 421 describes only a proxy's last transmission. The successor knows whether an earlier one may be saved.
-            if not self._binding.list_clusters_left_since(write_id):
-                raise
-        try:
-            return self.resolve(key, write_id)
-        except WriteUnknownError:
-            raise create_moved_write_error(write_id) from None
+        return self._wait_for_outcome(Request(method, target, headers, body), write_id, caller_id is not None)
 
-    def _wait_for_outcome(self, request: Request, write_id: str) -> int:
+    def _wait_for_outcome(self, request: Request, write_id: str, is_caller_id: bool = True) -> int:
+        def decode_reply(reply: Reply) -> int | None:
+            try:
+                return decode_outcome(reply, write_id)
+            except ConflictError:
+                # An earlier process may have sent a caller's ID to a predecessor, and a 421 describes only a proxy's
+                # last transmission.
+                may_be_sent = is_caller_id or self._binding.list_clusters_left_since(write_id)
+                if may_be_sent and parse_json_object(reply.body).get("may_predecessor_save"):
+                    raise create_moved_write_error(write_id) from None
+                raise
+
         try:
-            return self._run_call(request, lambda reply: decode_outcome(reply, write_id), self._write_timeout)
+            return self._run_call(request, decode_reply, self._write_timeout)
         except WriteError as error:
             is_unsaved = isinstance(error, WriteFailedError) or error.code == "write-id-expired"
             if is_unsaved and self._binding.may_predecessor_have_write(write_id):

@@ -1,0 +1,110 @@
+package integration
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/tokenfile"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// completeMove retires c in favor of successor, which takes over its tokens.
+func (c *testCluster) completeMove(successor *testCluster) {
+	c.t.Helper()
+	c.runCommand("cluster retire " + successor.succeed(c))
+	c.runDataCommand("token export " + c.getPath("tokens.json"))
+	successor.runCommand("token import " + c.getPath("tokens.json"))
+}
+
+func (c *testCluster) requireWriteOutcome(expected client.Outcome, options ...client.WriteOption) {
+	c.t.Helper()
+	if result, err := c.newClientAt(c.token, 0).Put(c.t.Context(), "key", []byte("new"), options...); result.Outcome != expected {
+		c.t.Fatalf("the write has the outcome %s and the error %v, expected %s", result.Outcome, err, expected)
+	}
+}
+
+func TestSuccessorSavesNoWriteThatItsPredecessorHasFailed(t *testing.T) {
+	t.Parallel()
+	for _, state := range []string{"retired", "unreachable"} {
+		t.Run(state, func(t *testing.T) {
+			t.Parallel()
+			old := startCluster(t, 1)
+			requirePut(t, old.getURL(0), old.token, "key", "old")
+			old.runCommand("cluster freeze")
+			successor := old.startRestoredCluster()
+			writeID := client.NewWriteID()
+			old.requireResolution(writeID, client.OutcomeFailed)
+			leadingID := wire.WriteID(publicapi.NewWriteID()).WithTimestamp(wire.NewTimestamp(time.Now().Add(4 * time.Minute)))
+			old.requireResolution(uuid.UUID(leadingID).String(), client.OutcomeUnknown)
+			if state == "retired" {
+				old.completeMove(successor)
+			} else {
+				successor.runCommand("cluster succeed --predecessor unreachable " + old.getClusterID())
+			}
+			successor.requireWriteOutcome(client.OutcomeUnknown, client.WithWriteID(writeID))
+			requireValue(t, successor.getURL(0), "key", "old")
+			successor.requireWriteOutcome(client.OutcomeSaved)
+		})
+	}
+}
+
+func TestConflictOfACallersIDIsUnknownWhileAPredecessorMayRun(t *testing.T) {
+	t.Parallel()
+	old := startCluster(t, 1)
+	requirePut(t, old.getURL(0), old.token, "key", "old")
+	successor := old.startRestoredCluster()
+	successor.runCommand("cluster succeed --predecessor unreachable " + old.getClusterID())
+	successor.requireWriteOutcome(client.OutcomeUnknown, client.IfAbsent(), client.WithWriteID(client.NewWriteID()))
+	successor.requireWriteOutcome(client.OutcomeFailed, client.IfAbsent())
+	successor.runCommand("cluster succeed --predecessor retired " + old.getClusterID())
+	successor.requireWriteOutcome(client.OutcomeFailed, client.IfAbsent(), client.WithWriteID(client.NewWriteID()))
+}
+
+func TestSuccessorFailsNoWriteUntilEveryPredecessorIsRetired(t *testing.T) {
+	t.Parallel()
+	for state, expected := range map[string]client.Outcome{"retired": client.OutcomeFailed, "unreachable": client.OutcomeUnknown} {
+		t.Run(state, func(t *testing.T) {
+			t.Parallel()
+			first := startCluster(t, 1)
+			second := first.startRestoredCluster()
+			second.runCommand("cluster succeed --predecessor " + state + " " + first.getClusterID())
+			second.runCommand("cluster freeze")
+			third := second.startRestoredCluster()
+			second.completeMove(third)
+			third.requireWriteStatus(third.token, http.StatusOK)
+			third.runCommand("cluster succeed --predecessor retired " + second.getClusterID())
+			third.requireResolution(client.NewWriteID(), expected)
+			third.runCommand("cluster succeed --predecessor retired " + second.getClusterID() + " " + first.getClusterID())
+			third.requireResolution(client.NewWriteID(), client.OutcomeFailed)
+
+			const abandonedID = "0123456789abcdef0123456789abcdef"
+			third.runCommand("cluster succeed " + second.getClusterID() + " " + abandonedID)
+			third.requireResolution(client.NewWriteID(), client.OutcomeUnknown)
+		})
+	}
+}
+
+func TestTokensOfAnIncompleteRetirementOpenNoSuccessor(t *testing.T) {
+	t.Parallel()
+	old := startCluster(t, 1)
+	old.runCommand("cluster freeze")
+	successor := old.startRestoredCluster()
+	old.runCommand("cluster retire " + successor.succeed(old))
+	path := old.getPath("tokens.json")
+	old.runDataCommand("token export " + path)
+	snapshot, err := tokenfile.Load(path, nil)
+	requireNoError(t, err)
+	snapshot.IsRetirementPending = true
+	requireNoError(t, tokenfile.Save(path, snapshot, nil))
+	successor.runCommand("token import --skip-signature-check " + path)
+	successor.requireWriteStatus(successor.token, http.StatusServiceUnavailable)
+
+	old.runDataCommand("token export " + path)
+	successor.runCommand("token import " + path)
+	successor.requireWriteStatus(successor.token, http.StatusOK)
+}
