@@ -14,14 +14,19 @@ A review of the known issues pointed out that this is false whenever anything ou
 The first three cannot work. Take 11 nodes after a power loss, with one silent. In one run it is blocked, and no disk is old. In the other it has the last copy of a write, whose five other disks are old.
 The ten have the same disks and messages in both. They must answer in the first, so they answer in the second, unless something outside those disks differs.
 
-**Design.** The store syncs a count in the directory, and only then writes it outside, at the start, every 5 s and at a clean stop. So no crash can look like a rollback. A directory that is behind gets a new disk ID.
+**Design.** The file has the IDs of the node's last 24 disks, and the sequence number of the last batch that the newest has synced. The store syncs it at the start, every 5 s, and at a stop or a failure.
+The batch is durable first, so no crash can look like a rollback. A directory with fewer batches, or with an earlier disk's ID, loses its `refilled` record and then gets a new disk ID.
 The protocol needed no new rule: a group counts at most k replies from other disks than its descriptor's, and a new disk counts for no lease until it is refilled.
 The directory keeps its content, so `node recover-without` can still start from it, in a [new generation](generation-switch.md).
 
-Comparing disk IDs as well was the first plan. An outside file from an old backup of the configuration would then have condemned an intact disk, so the count continues across disks instead.
+An unknown disk ID is accepted. The file may be from an old backup of the configuration, or the previous release may have created the disk.
+The first design had a count of its own in the directory, which caused [four bugs](bug-rollback-counter-gaps.md).
+
+An earlier disk is old even if it has all its batches, because the later one may have confirmed a reset. Accepting it until the later one is refilled would spare a waiver after a start on an unmounted volume.
+But a refill can stall while the disk takes writes, so that was not built.
 
 **Cost.** One sync of a sector every 5 s. More than k detected old disks now need an operator even if an intact member has every write, as empty ones do.
 
-**What remains.** A snapshot that includes both files, and one from the last 5 s before a crash. The proofs hold for those.
+**What remains.** [The manual](../docs/deployment.md#the-data-directory) lists the old directories that the file misses. The proofs hold for those.
 
-**Tests.** `TestOldDataDirectoriesServeNoOldValueUntilAWaiver` and `TestRollbackCounterIsBehindOnlyInAnOldDirectory`.
+**Tests.** `TestOldDataDirectoriesServeNoOldValueUntilAWaiver` and `rollback_counter_test.go` in `internal/server/storage`.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/http"
 	"os"
@@ -17,11 +18,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
+	"github.com/jorvik-press/shiftkv/internal/server/storage"
 )
 
 var shouldWriteFixture = flag.Bool("write-fixture", false, "create the compatibility fixture of the current format in testdata")
@@ -108,26 +109,27 @@ func killProcesses(t *testing.T, processes []*process) {
 
 // requirePiecesAndLoggedValue checks that a stopped node stores the group of status as several pieces, and as a log that contains value.
 func requirePiecesAndLoggedValue(t *testing.T, node singleNode, status adminapi.ShardStatus, value string) {
-	database, err := pebble.Open(node.getPath("data/pebble"), &pebble.Options{ReadOnly: true})
+	genesis, err := config.LoadGenesis(node.getPath("cluster.yaml"))
 	requireNoError(t, err)
-	iterator, err := database.NewIter(nil)
+	// Open replays the DOUBLEWRITE files, which have the last batches of a killed node. It must not change the fixture.
+	directory := t.TempDir()
+	requireNoError(t, os.CopyFS(directory, os.DirFS(node.getPath("data"))))
+	store, err := storage.Open(storage.Options{
+		Directory: directory, Owner: storage.Owner{ClusterID: genesis.ClusterID, NodeID: wire.NodeID(status.Leader)}, Logger: slog.New(slog.DiscardHandler),
+	})
 	requireNoError(t, err)
 	// tstore/log.go defines these keys.
 	groupPrefix := string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16([]byte("g"), uint16(status.Shard)), uint64(status.Epoch)))
-	// The last batches of a killed node are only in these files.
-	pieceCount, isLogged := 0, slices.ContainsFunc([]string{"data/DOUBLEWRITE.0", "data/DOUBLEWRITE.1"}, func(name string) bool {
-		content, err := os.ReadFile(node.getPath(name))
-		requireNoError(t, err)
-		return bytes.Contains(content, []byte(value[:100]))
-	})
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		if key := string(iterator.Key()); strings.HasPrefix(key, groupPrefix+"c") {
+	pieceCount, isLogged := 0, false
+	err = store.Scan([]byte(groupPrefix), func(key, stored []byte) error {
+		if bytes.HasPrefix(key, []byte(groupPrefix+"c")) {
 			pieceCount++
-		} else if strings.HasPrefix(key, groupPrefix+"e") && bytes.Contains(iterator.Value(), []byte(value)) {
+		} else if bytes.HasPrefix(key, []byte(groupPrefix+"e")) && bytes.Contains(stored, []byte(value)) {
 			isLogged = true
 		}
-	}
-	requireNoError(t, errors.Join(iterator.Close(), database.Close()))
+		return nil
+	})
+	requireNoError(t, errors.Join(err, store.Close()))
 	if pieceCount < 2 || !isLogged {
 		t.Fatalf("pieceCount is %d and isLogged is %t, expected at least 2 and true", pieceCount, isLogged)
 	}

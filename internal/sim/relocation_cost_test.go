@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
-	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -33,14 +32,14 @@ func TestPeriodicRelocationOfALargeClusterIsCheap(t *testing.T) {
 	nodeCount, run := *relocationCostNodeCount, &costRun{contents: []rankedContent{content}}
 	f := newFixture(t, sim.Config{
 		Seed: 1, NodeCount: nodeCount, ShardCount: 1, Settings: wire.Settings{EpochDuration: time.Minute, RelocationPeriod: period},
-		// The retention for survivors would delay every deletion beyond the measured period.
-		Tuning: core.Tuning{SkipsValueRetention: true},
 		GetInitialRecords: func(genesis *wire.Genesis) map[wire.NodeID][]env.Mutation {
 			return run.buildRecords(t, genesis, placement.GetGroupSize(nodeCount, 1))
 		},
 	})
 	f.MaxEventCount = math.MaxInt
-	f.RunFor(period/4 + *relocationCostDuration/2)
+	// The first deletions follow the first relocations by the default retention for survivors.
+	const survivorRetention = 2 * time.Minute
+	f.RunFor(survivorRetention + period/4 + *relocationCostDuration/2)
 	type window struct {
 		sender wire.NodeID
 		index  time.Duration
@@ -67,5 +66,5 @@ func TestPeriodicRelocationOfALargeClusterIsCheap(t *testing.T) {
 		pageCount, maxBurst, burstWindow, immediateCount, copyCount, notices, counter.describeTotals(pageCount))
 	f.require(maxBurst <= 150, "a node sent %d puts within %v, expected at most 150", maxBurst, burstWindow)
 	f.require(10*immediateCount <= copyCount, "%d of %d copies needed a sync of their own", immediateCount, copyCount)
-	f.require(2*notices <= nodeCount, "a page cost %d notices of deletions, expected at most %d", notices, nodeCount/2)
+	f.require(notices > 0 && 2*notices <= nodeCount, "a page cost %d notices of deletions, expected 1 to %d", notices, nodeCount/2)
 }

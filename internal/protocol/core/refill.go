@@ -7,27 +7,23 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// refilledKey is on a node's first disk, and on a later one once it has been refilled.
-const refilledKey = "refilled"
+// RefilledKey is on a node's first disk, and on a later one once it has been refilled. A disk that gets a new ID must lose it.
+const RefilledKey = "refilled"
 
 // firstCopySequenceFormat is the first wire.FormatVersion whose copies have copy sequences.
 const firstCopySequenceFormat = 2
 
 // startRefill verifies the node's copies, and restores those that the disk lacks. CopySequences reveal an old image. A
 // disk refills every shard if it is new, or may lack copies of format version 1, which have no copy sequences.
-func (n *Node) startRefill(genesis *wire.Genesis, hasOldDisk bool) error {
+func (n *Node) startRefill(genesis *wire.Genesis) error {
 	markerFormat := 0
-	err := n.endpoint.Disk.Scan([]byte(refilledKey), func(_, value []byte) error {
+	err := n.endpoint.Disk.Scan([]byte(RefilledKey), func(_, value []byte) error {
 		err := wire.DecodeDiskRecord(value, &wire.Acknowledgement{})
 		if err == nil {
 			markerFormat = int(value[0])
 		}
 		return err
 	})
-	if hasOldDisk {
-		markerFormat = 0
-		n.endpoint.Disk.Write([]env.Mutation{{Kind: env.MutationDelete, Key: []byte(refilledKey)}}, func() {})
-	}
 	n.hasNewDisk = markerFormat == 0 && !n.hasFirstDisk(genesis)
 	switch isFormat1Cluster := genesis.FirstVersion == 0; {
 	case err != nil:
@@ -56,7 +52,7 @@ func (n *Node) startRefill(genesis *wire.Genesis, hasOldDisk bool) error {
 
 func (n *Node) markRefilled() {
 	n.hasNewDisk = false
-	n.endpoint.Disk.Write([]env.Mutation{{Key: []byte(refilledKey), Value: wire.EncodeDiskRecord(&wire.Acknowledgement{})}}, nil)
+	n.endpoint.Disk.Write([]env.Mutation{{Key: []byte(RefilledKey), Value: wire.EncodeDiskRecord(&wire.Acknowledgement{})}}, nil)
 }
 
 // hasFirstDisk reports whether the disk is the first of this node ID. A node that was added later enters the roster

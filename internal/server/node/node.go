@@ -108,6 +108,7 @@ func (n *Node) startComponents(configuration config.Node, loaded identity, fileS
 			RetiredKeys: listRetiredPublicKeys(configuration.KeyFile),
 		},
 		CounterFile:         filepath.Join(filepath.Dir(configuration.KeyFile), counterFileName),
+		RefilledKey:         core.RefilledKey,
 		FileSystem:          fileSystem,
 		Loop:                n.loop,
 		CacheSize:           n.resources.storageCacheSize,
@@ -197,7 +198,7 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 		var err error
 		n.core, err = core.New(environment, core.Config{
 			NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: n.resources.cacheSize, MemoryLimit: n.resources.memoryLimit, SoftwareVersion: release.GetVersion(),
-			MaxFollowers: n.resources.getMaxFollowers(), HasOldDisk: n.store.WasRolledBack(),
+			MaxFollowers: n.resources.getMaxFollowers(),
 		})
 		if n.served.Node = n.core; err == nil {
 			n.core.AddReporter(n.served.reportReadiness)

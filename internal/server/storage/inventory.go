@@ -25,11 +25,14 @@ const inventoryInterval = time.Second
 
 var databaseFileName = regexp.MustCompile(`^(\d+\.(log|sst)|MANIFEST-\d+|marker\..+)$`)
 
-var errMissingLog = errors.New("its write-ahead logs, pebble/*.log, are missing")
+var (
+	errMissingLog = errors.New("its write-ahead logs, pebble/*.log, are missing")
+	errLostFile   = errors.New("was deleted, moved, replaced, truncated or overwritten while the node was running")
+)
 
 func newLostFileError(path string) error {
 	// A restart finds out whether the directory is empty, damaged or usable.
-	return &Error{Kind: KindUnavailable, Cause: fmt.Errorf("%s was deleted, moved, replaced, truncated or overwritten while the node was running", path)}
+	return &Error{Kind: KindUnavailable, Cause: fmt.Errorf("%s %w", path, errLostFile)}
 }
 
 // fileID is zero on an in-memory file system. os.SameFile does not accept a vfs.FileInfo.

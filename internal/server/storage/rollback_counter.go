@@ -4,108 +4,125 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
+	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
-	counterFileName = "COUNTER"
 	// counterInterval bounds the age of a snapshot that can go unnoticed after a crash.
 	counterInterval = 5 * time.Second
+	// counterCloseTimeout bounds the time for which Close waits for the counter file after a failure.
+	counterCloseTimeout = 5 * time.Second
+	// counterDiskCount keeps the counter file within one sector.
+	counterDiskCount = 24
 )
 
-// rollbackCounter detects a data directory that has gone back to an earlier state, by a count that is also in a file outside it.
+// rollbackCounter detects a data directory that has gone back to an earlier state, by a file outside it.
 //
-// The outside count is written only once the inside one is synced, so no crash leaves it ahead. An outside file that is
-// missing, damaged or old only detects less. See journal/rollback-counter.md.
+// The file has the sequence number of a batch that was synced before, so neither a crash nor a move leaves it ahead of an intact
+// directory. A file that is missing, damaged or old only detects less. See journal/rollback-counter.md.
 type rollbackCounter struct {
-	fileSystem             vfs.FS
-	directory, outsidePath string
-	// owner starts both files, so that the file of an earlier node at the same path means nothing.
+	fileSystem vfs.FS
+	path       string
+	// owner starts the file, so that the file of an earlier node at the same path means nothing.
 	owner string
-	count uint64
+	// sequence belongs to diskIDs[0]. The other elements are the node's earlier disks, newest first, or zero.
+	sequence uint64
+	diskIDs  [counterDiskCount]wire.DiskID
+	// stopped is closed when runRollbackCounter has returned.
+	stopped chan struct{}
 }
 
-// loadRollbackCounter also reports whether the directory is behind the outside file.
-func loadRollbackCounter(fileSystem vfs.FS, directory, outsidePath string, owner Owner) (_ *rollbackCounter, isBehind bool, _ error) {
-	c := &rollbackCounter{fileSystem: fileSystem, directory: directory, outsidePath: outsidePath, owner: fmt.Sprintf("%x %05d", owner.ClusterID, owner.NodeID)}
-	// An unreadable outside file is no evidence.
-	outside, _ := c.readCount(outsidePath)
-	inside, err := c.readCount(fileSystem.PathJoin(directory, counterFileName))
-	c.count = max(inside, outside)
-	return c, inside < outside, err
-}
-
-// encodeCount has a fixed size within one sector, so an update is atomic and needs no free space.
-func (c *rollbackCounter) encodeCount(count uint64) []byte {
-	return appendChecksum(fmt.Appendf(nil, "%s %020d", c.owner, count))
-}
-
-// readCount returns zero for a file that is missing, damaged or of another owner.
-func (c *rollbackCounter) readCount(path string) (count uint64, _ error) {
-	content, err := readSmallFile(c.fileSystem, path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
+// loadRollbackCounter returns a counter without disks if the file is unreadable, damaged or of another owner.
+func loadRollbackCounter(fileSystem vfs.FS, path string, owner Owner) *rollbackCounter {
+	empty := rollbackCounter{fileSystem: fileSystem, path: path, owner: fmt.Sprintf("%x %05d", owner.ClusterID, owner.NodeID), stopped: make(chan struct{})}
+	content, err := readSmallFile(fileSystem, path)
+	loaded, reader := empty, bytes.NewReader(content)
+	if err == nil {
+		_, err = fmt.Fscanf(reader, loaded.owner+" %d", &loaded.sequence)
 	}
-	if _, err := fmt.Sscanf(string(content), c.owner+" %d", &count); err == nil && bytes.HasPrefix(content, c.encodeCount(count)) {
-		return count, nil
+	for index := 0; err == nil && index < counterDiskCount; index++ {
+		_, err = fmt.Fscanf(reader, " %x", &loaded.diskIDs[index])
 	}
-	return 0, nil
+	if err != nil || !bytes.HasPrefix(content, loaded.encodeFile()) {
+		return &empty
+	}
+	return &loaded
 }
 
-func (c *rollbackCounter) writeCount(path string, needsSync bool) error {
-	file, err := c.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+// encodeFile has a fixed size within one sector, so an update is atomic and needs no free space.
+func (c *rollbackCounter) encodeFile() []byte {
+	line := fmt.Appendf(nil, "%s %020d", c.owner, c.sequence)
+	for _, diskID := range c.diskIDs {
+		line = fmt.Appendf(line, " %016x", uint64(diskID))
+	}
+	return appendChecksum(line)
+}
+
+// isAheadOf is false for an unknown diskID: a program without the counter may have created that disk.
+func (c *rollbackCounter) isAheadOf(diskID wire.DiskID, sequence uint64) bool {
+	index := slices.Index(c.diskIDs[:], diskID)
+	return index > 0 || index == 0 && sequence < c.sequence
+}
+
+// writeFile needs mayCreateFile until it has succeeded once.
+func (c *rollbackCounter) writeFile(diskID wire.DiskID, sequence uint64, mayCreateFile bool) error {
+	if c.diskIDs[0] != diskID {
+		copy(c.diskIDs[1:], c.diskIDs[:])
+	}
+	c.diskIDs[0], c.sequence = diskID, sequence
+	file, err := c.fileSystem.OpenReadWrite(c.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(c.encodeCount(c.count), 0); err == nil && needsSync {
-		err = file.SyncData()
-	}
-	return errors.Join(err, file.Close())
-}
-
-// advanceCount needs mayCreateFile until it has succeeded once.
-func (c *rollbackCounter) advanceCount(mayCreateFile bool) error {
-	c.count++
-	err := c.writeCount(c.fileSystem.PathJoin(c.directory, counterFileName), true)
-	if err == nil && mayCreateFile {
-		err = syncDirectory(c.fileSystem, c.directory)
-	}
-	if err != nil {
+	_, err = file.WriteAt(c.encodeFile(), 0)
+	if err = errors.Join(err, file.SyncData(), file.Close()); err != nil || !mayCreateFile {
 		return err
 	}
-	return c.writeCount(c.outsidePath, mayCreateFile)
+	return syncDirectory(c.fileSystem, c.fileSystem.PathDir(c.path))
 }
 
-// advanceRollbackCounter logs the first of a series of errors. The node can run without the counter.
-func (s *Store) advanceRollbackCounter(previous error, isFirst bool) error {
-	err := s.counter.advanceCount(isFirst || previous != nil)
-	if err != nil && previous == nil {
-		s.logger.Warn("could not update the counter that detects an old data directory", "error", err)
+// waitUntilStopped returns after counterCloseTimeout at the latest, because the file's volume may hang.
+func (c *rollbackCounter) waitUntilStopped() {
+	select {
+	case <-c.stopped:
+	case <-time.After(counterCloseTimeout):
 	}
-	return err
 }
 
-// runRollbackCounter advances the counter at the start, in each counterInterval and at the end.
+// resetOldDisk must precede the new disk ID in the identity file. It adds no batch, so a start that is interrupted
+// in between detects the old directory again.
+func (s *Store) resetOldDisk(options Options) error {
+	s.logger.Warn("the data directory is older than the one that this node last used, so it counts as a new disk", "directory", s.directory, "counter_file", options.CounterFile)
+	return s.database.Delete([]byte(options.RefilledKey), pebble.Sync)
+}
+
+// runRollbackCounter writes the counter file at the start, in each counterInterval, and after the last onDurable.
+// It logs the first of a series of errors, and the node runs on without the file.
 func (s *Store) runRollbackCounter() {
+	defer close(s.counter.stopped)
 	ticker := time.NewTicker(counterInterval)
 	defer ticker.Stop()
-	err := s.advanceRollbackCounter(nil, true)
-	for isOpen := true; isOpen; {
-		select {
-		case <-ticker.C:
-		case <-s.reclaimer.lifetime.Done():
-			isOpen = false
+	var previous error
+	for isFirst, isLast := true, false; ; isFirst = false {
+		err := s.counter.writeFile(s.diskID, s.syncedSequence.Load(), isFirst || previous != nil)
+		if err != nil && previous == nil {
+			s.logger.Warn("could not update the counter that detects an old data directory", "error", err)
 		}
-		// After a failure, another program may have replaced the directory.
-		if s.GetFailure() != nil {
+		if previous = err; isLast {
 			return
 		}
-		err = s.advanceRollbackCounter(err, false)
+		select {
+		case <-ticker.C:
+		case <-s.writerStopped:
+			isLast = true
+		case <-s.Failed():
+			isLast = true
+		}
 	}
 }
-
-// WasRolledBack reports that Open found an earlier state of the directory, and has given it a new disk ID.
-func (s *Store) WasRolledBack() bool { return s.wasRolledBack }

@@ -34,6 +34,8 @@ type Options struct {
 	MaxOpenFiles int
 	// CounterFile, unless empty, is a path outside Directory at which the store records how far the directory has advanced.
 	CounterFile string
+	// RefilledKey is deleted from a directory that is behind CounterFile, before that gets a new disk ID.
+	RefilledKey string
 	// FileSystem is nil for that of the operating system.
 	FileSystem vfs.FS
 }
@@ -60,7 +62,6 @@ type Store struct {
 	scrubber        *scrubber
 	diskID          wire.DiskID
 	counter         *rollbackCounter
-	wasRolledBack   bool
 	cacheSize       int64
 	fileLimit       int
 
@@ -84,6 +85,9 @@ type Store struct {
 	reclaimer          reclaimer
 	// missingBatches holds, during Open, the batches after lastSequence that only the doublewrite files have.
 	missingBatches [][]byte
+	// syncedSequence is that of the last durable batch. It is stored before the batch's onDurable runs.
+	syncedSequence atomic.Uint64
+	writerStopped  chan struct{}
 	// commitStartTime is nil while the writer is idle.
 	commitStartTime atomic.Pointer[time.Time]
 
@@ -129,7 +133,7 @@ func Open(options Options) (*Store, error) {
 		if err := store.lockDirectory(); err != nil {
 			return err
 		}
-		if err := store.openAs(options.Owner, options.CounterFile); err != nil {
+		if err := store.openAs(options); err != nil {
 			return errors.Join(err, store.closeFiles())
 		}
 		return nil
@@ -155,19 +159,20 @@ func newStore(options Options) *Store {
 		options.FileSystem = vfs.Default
 	}
 	store := &Store{
-		directory:   options.Directory,
-		fileSystem:  options.FileSystem,
-		loop:        options.Loop,
-		logger:      options.Logger,
-		cacheSize:   options.CacheSize,
-		fileLimit:   options.MaxOpenFiles,
-		writes:      newWorkQueue[writeRequest](),
-		reads:       newWorkQueue[readRequest](),
-		activeReads: activeReads{deferred: map[string][]readRequest{}},
-		failure:     newFailureState(options.Directory),
-		inventory:   fileInventory{files: map[string]inventoryEntry{}},
-		checker:     tableChecker{queued: map[string]error{}, intactCheckCounts: map[string]int{}, wakeSignal: make(chan struct{}, 1)},
-		scrubber:    newScrubber(),
+		directory:     options.Directory,
+		fileSystem:    options.FileSystem,
+		loop:          options.Loop,
+		logger:        options.Logger,
+		cacheSize:     options.CacheSize,
+		fileLimit:     options.MaxOpenFiles,
+		writes:        newWorkQueue[writeRequest](),
+		reads:         newWorkQueue[readRequest](),
+		activeReads:   activeReads{deferred: map[string][]readRequest{}},
+		failure:       newFailureState(options.Directory),
+		inventory:     fileInventory{files: map[string]inventoryEntry{}},
+		checker:       tableChecker{queued: map[string]error{}, intactCheckCounts: map[string]int{}, wakeSignal: make(chan struct{}, 1)},
+		scrubber:      newScrubber(),
+		writerStopped: make(chan struct{}),
 		freeSpace: freeSpaceMonitor{
 			fileSystem: options.FileSystem, directory: options.Directory, logger: options.Logger, origin: time.Now(),
 		},
@@ -180,7 +185,8 @@ func newStore(options Options) *Store {
 
 // openAs writes the identity file after the database exists. So a database that is missing beside an
 // identity file is damage, and never an empty store under a disk ID that peers know.
-func (s *Store) openAs(owner Owner, counterFile string) error {
+func (s *Store) openAs(options Options) error {
+	owner := options.Owner
 	stored, exists, err := readIdentity(s.fileSystem, s.directory)
 	if err != nil {
 		return err
@@ -210,14 +216,14 @@ func (s *Store) openAs(owner Owner, counterFile string) error {
 	if err := s.openSyncedPosition(); err != nil {
 		return err
 	}
-	if counterFile != "" {
-		var isBehind bool
-		if s.counter, isBehind, err = loadRollbackCounter(s.fileSystem, s.directory, counterFile, owner); err != nil {
-			return err
-		}
-		if s.wasRolledBack = isBehind && !isEmpty; s.wasRolledBack {
+	s.syncedSequence.Store(s.lastSequence)
+	if options.CounterFile != "" {
+		s.counter = loadRollbackCounter(s.fileSystem, options.CounterFile, owner)
+		if s.counter.isAheadOf(claimed.DiskID, s.lastSequence) {
+			if err := s.resetOldDisk(options); err != nil {
+				return err
+			}
 			claimed.DiskID = drawDiskID()
-			s.logger.Warn("the data directory is older than the one that this node last used, so it counts as a new disk", "directory", s.directory, "counter_file", counterFile)
 		}
 	}
 	s.diskID = claimed.DiskID
@@ -256,6 +262,9 @@ func (s *Store) Close() error {
 	s.writes.close()
 	s.reads.close()
 	s.reclaimer.stop()
+	if s.counter != nil {
+		defer s.counter.waitUntilStopped()
+	}
 	return s.failure.runGuarded(describeRuntimeError, func() error {
 		s.workers.Wait()
 		if err := s.GetFailure(); err != nil {
