@@ -23,9 +23,12 @@ So does a pass that takes four times as long as it should, as after a pause or o
 | Reading past the page cache | Not built. A refill reads through that cache too, so a cached block is a usable copy, and each start verifies all tables. |
 | A continuous pass, and one at the check where that is cheap (chosen) | It needs no format, so it works before the finalization. |
 
+Each pass also compares the open log and manifest with the checksums of their writes, because damage there would lose the whole disk at its next start. An independent test of disks pointed that out.
+A flush replaces a damaged log. A damaged manifest stops the node with 78, since Pebble offers no call that rewrites it. These reads are not throttled: a log has up to 32 MiB, and a manifest about 4.
+
 No check can exclude damage that follows it. The remaining copies cover that.
 
 **Cost.** With 415 MB of cached tables, the scrubber took 102 to 113 ms of processor time in 10 s, which is 1% of a core, and 31 ms for a burst.
 Tables that are not cached cost 4 MiB/s of reads. Damage that [stops a node](bug-damaged-block-stops-node.md) now does so at the next pass, instead of at a later read or start.
 
-**Tests.** `scrubber_test.go` in `internal/server/storage`.
+**Tests.** `scrubber_test.go` and `scrubber_logs_test.go` in `internal/server/storage`.

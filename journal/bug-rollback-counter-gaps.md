@@ -14,6 +14,8 @@ So nothing is written into the directory, and an unknown disk is accepted. Each 
 
 Checking `COUNTER` like the other open files would have fixed only the second row. A disk ID in the `refilled` record would be missing from those that the previous release wrote.
 
+A fifth bug showed during the fix: after a start of all nodes on unmounted volumes, the intact directories counted as old. A new disk now retires the previous one only at its first lease (`returned_directory_test.go` in `internal/integration`).
+
 **Cost.** None: the sync every 5 s has moved from `COUNTER` to `data.counter`.
 
 **Tests.** In the order of the table: `TestDiskOfAProgramWithoutTheCounterIsNotOld`, `TestDirectoryThatIsReplacedWhileTheStoreIsIdleIsOld`, `TestOldDirectoryStaysUnrefilledAfterAFailedStart` and `TestCounterFileSurvivesAPowerLossAndNamesItsOwner`.

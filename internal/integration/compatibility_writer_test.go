@@ -20,7 +20,6 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 	"github.com/jorvik-press/shiftkv/internal/server/storage"
 )
@@ -115,7 +114,7 @@ func requirePiecesAndLoggedValue(t *testing.T, node singleNode, status adminapi.
 	directory := t.TempDir()
 	requireNoError(t, os.CopyFS(directory, os.DirFS(node.getPath("data"))))
 	store, err := storage.Open(storage.Options{
-		Directory: directory, Owner: storage.Owner{ClusterID: genesis.ClusterID, NodeID: wire.NodeID(status.Leader)}, Logger: slog.New(slog.DiscardHandler),
+		Directory: directory, Owner: storage.Owner{ClusterID: genesis.ClusterID, NodeID: status.Leader}, Logger: slog.New(slog.DiscardHandler),
 	})
 	requireNoError(t, err)
 	// tstore/log.go defines these keys.

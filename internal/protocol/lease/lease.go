@@ -40,6 +40,8 @@ type Hooks struct {
 	IsSystemLeader func() bool
 	// HasNewDisk gives wire.LeaseReply.HasNewDisk.
 	HasNewDisk func() bool
+	// OnFirstLease, unless nil, runs when the process gets its first lease.
+	OnFirstLease func()
 }
 
 // Lease is one process's lease.
@@ -121,6 +123,9 @@ func (l *Lease) getRemaining() time.Duration { return max(0, l.duration-l.getEla
 func (l *Lease) extend(startedAt instant, duration time.Duration, proofVersion wire.Version) {
 	remaining := duration - l.getElapsed(startedAt)
 	if proofVersion >= l.catalog.RosterVersion && remaining > 0 && (remaining > l.getRemaining() || !l.hasCurrentRoster()) {
+		if l.duration == 0 && l.hooks.OnFirstLease != nil {
+			l.hooks.OnFirstLease()
+		}
 		l.startedAt, l.duration, l.proofVersion = startedAt, duration, proofVersion
 	}
 }

@@ -152,6 +152,24 @@ func (l *linkedFile) checkContent() error {
 	return err
 }
 
+// isIntact reads the whole file, whatever its modification time. It delays a write by the read of one page at most.
+func (l *linkedFile) isIntact() bool {
+	file, err := l.fileSystem.Open(l.path)
+	if err != nil {
+		// checkContent detects a missing file.
+		return true
+	}
+	defer func() { _ = file.Close() }() // The file was only read.
+	for index, hasPage := int64(0), true; hasPage && err == nil; index++ {
+		l.mutex.Lock()
+		if hasPage = !l.isClosed && index < int64(len(l.pageChecksums)); hasPage {
+			err = l.checkPage(io.NewSectionReader(file, index*pageSize, pageSize), index)
+		}
+		l.mutex.Unlock()
+	}
+	return err == nil
+}
+
 // checkPage reads the page with the given index from reader.
 func (l *linkedFile) checkPage(reader io.Reader, index int64) error {
 	content := l.pageBuffer[:min(pageSize, l.size-index*pageSize)]

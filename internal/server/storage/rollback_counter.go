@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,25 +35,31 @@ type rollbackCounter struct {
 	// sequence belongs to diskIDs[0]. The other elements are the node's earlier disks, newest first, or zero.
 	sequence uint64
 	diskIDs  [counterDiskCount]wire.DiskID
+	// mayReplaceDisk is set by RetireEarlierDisk.
+	mayReplaceDisk atomic.Bool
+	wakeSignal     chan struct{}
 	// stopped is closed when runRollbackCounter has returned.
 	stopped chan struct{}
 }
 
 // loadRollbackCounter returns a counter without disks if the file is unreadable, damaged or of another owner.
 func loadRollbackCounter(fileSystem vfs.FS, path string, owner Owner) *rollbackCounter {
-	empty := rollbackCounter{fileSystem: fileSystem, path: path, owner: fmt.Sprintf("%x %05d", owner.ClusterID, owner.NodeID), stopped: make(chan struct{})}
+	c := &rollbackCounter{
+		fileSystem: fileSystem, path: path, owner: fmt.Sprintf("%x %05d", owner.ClusterID, owner.NodeID),
+		wakeSignal: make(chan struct{}, 1), stopped: make(chan struct{}),
+	}
 	content, err := readSmallFile(fileSystem, path)
-	loaded, reader := empty, bytes.NewReader(content)
+	reader := bytes.NewReader(content)
 	if err == nil {
-		_, err = fmt.Fscanf(reader, loaded.owner+" %d", &loaded.sequence)
+		_, err = fmt.Fscanf(reader, c.owner+" %d", &c.sequence)
 	}
 	for index := 0; err == nil && index < counterDiskCount; index++ {
-		_, err = fmt.Fscanf(reader, " %x", &loaded.diskIDs[index])
+		_, err = fmt.Fscanf(reader, " %x", &c.diskIDs[index])
 	}
-	if err != nil || !bytes.HasPrefix(content, loaded.encodeFile()) {
-		return &empty
+	if err != nil || !bytes.HasPrefix(content, c.encodeFile()) {
+		clear(c.diskIDs[:])
 	}
-	return &loaded
+	return c
 }
 
 // encodeFile has a fixed size within one sector, so an update is atomic and needs no free space.
@@ -73,6 +80,9 @@ func (c *rollbackCounter) isAheadOf(diskID wire.DiskID, sequence uint64) bool {
 // writeFile needs mayCreateFile until it has succeeded once.
 func (c *rollbackCounter) writeFile(diskID wire.DiskID, sequence uint64, mayCreateFile bool) error {
 	if c.diskIDs[0] != diskID {
+		if c.diskIDs[0] != 0 && !c.mayReplaceDisk.Load() {
+			return nil
+		}
 		copy(c.diskIDs[1:], c.diskIDs[:])
 	}
 	c.diskIDs[0], c.sequence = diskID, sequence
@@ -102,6 +112,15 @@ func (s *Store) resetOldDisk(options Options) error {
 	return s.database.Delete([]byte(options.RefilledKey), pebble.Sync)
 }
 
+// RetireEarlierDisk makes the node's previous directory old. Until then that one can return, as after a start on an unmounted volume.
+// It does not wait, and is safe on any goroutine.
+func (s *Store) RetireEarlierDisk() {
+	if s.counter != nil {
+		s.counter.mayReplaceDisk.Store(true)
+		sendSignal(s.counter.wakeSignal)
+	}
+}
+
 // runRollbackCounter writes the counter file at the start, in each counterInterval, and after the last onDurable.
 // It logs the first of a series of errors, and the node runs on without the file.
 func (s *Store) runRollbackCounter() {
@@ -119,6 +138,7 @@ func (s *Store) runRollbackCounter() {
 		}
 		select {
 		case <-ticker.C:
+		case <-s.counter.wakeSignal:
 		case <-s.writerStopped:
 			isLast = true
 		case <-s.Failed():

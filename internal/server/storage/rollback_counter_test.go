@@ -78,6 +78,7 @@ func TestRollbackCounterIsNotAheadAfterAPowerLoss(t *testing.T) {
 func TestCounterFileSurvivesAPowerLossAndNamesItsOwner(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	counter := loadRollbackCounter(fileSystem, "/data.counter", testOwner)
+	counter.mayReplaceDisk.Store(true)
 	for index := range uint64(2 * counterDiskCount) {
 		diskID := ^wire.DiskID(index)
 		requireNoError(t, errors.Join(counter.writeFile(diskID, 1, index == 0), counter.writeFile(diskID, 2, false)))
@@ -120,11 +121,17 @@ func TestOldDirectoryStaysUnrefilledAfterAFailedStart(t *testing.T) {
 	requireDiskAge(t, nil, store.directory, store.GetID(), true)
 }
 
-func TestDiskThatAnotherHasReplacedIsOld(t *testing.T) {
-	store := createStoreWithOldCopy(t)
-	requireNoError(t, errors.Join(store.Close(), moveAside(store.directory)))
-	requireNoError(t, openWithCounter(t, nil, store.directory).Close())
-	requireDiskAge(t, nil, store.directory+".moved", store.GetID(), true)
+func TestDiskIsOldOnceAnotherHasRetiredIt(t *testing.T) {
+	for _, isRetired := range []bool{false, true} {
+		store := createStoreWithOldCopy(t)
+		requireNoError(t, errors.Join(store.Close(), moveAside(store.directory)))
+		replacement := openWithCounter(t, nil, store.directory)
+		if isRetired {
+			replacement.RetireEarlierDisk()
+		}
+		requireNoError(t, replacement.Close())
+		requireDiskAge(t, nil, store.directory+".moved", store.GetID(), isRetired)
+	}
 }
 
 func TestDiskOfAProgramWithoutTheCounterIsNotOld(t *testing.T) {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -100,9 +101,29 @@ func (s *Store) scrubTables() error {
 			s.checker.queueCheck(name, nil)
 		}
 	}
+	if err := s.scrubAppendedFiles(); err != nil {
+		return err
+	}
 	c.finishPass()
 	if onScrubbed != nil {
 		s.loop.Run(onScrubbed)
+	}
+	return nil
+}
+
+// scrubAppendedFiles verifies the open log and manifest, whose damage would fail the next start. A flush makes a log obsolete.
+func (s *Store) scrubAppendedFiles() error {
+	for name, entry := range s.inventory.copyFiles() {
+		if entry.appended == nil || entry.appended.isIntact() {
+			continue
+		}
+		if !isLogName(name) {
+			return fmt.Errorf("%s differs from the bytes that were written to it", entry.appended.path)
+		}
+		s.logger.Error("a database file is damaged", "path", entry.appended.path)
+		if err := s.database.Flush(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
