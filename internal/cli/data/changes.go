@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -52,11 +51,10 @@ After a crash, the next run repeats the last lines. If the cursor has expired, t
 		if printer.cursorPath, err = resolveCursorPath(printer.cursorPath); err != nil {
 			return err
 		}
-		lock, err := lockCursorFile(printer.cursorPath)
-		if err != nil {
+		if printer.lock, err = lockCursorFile(printer.cursorPath); err != nil {
 			return err
 		}
-		defer func() { err = errors.Join(err, lock.Close()) }()
+		defer func() { err = errors.Join(err, printer.lock.Close()) }()
 		if options.Cursor, err = readCursorFile(printer.cursorPath); err != nil {
 			return err
 		}
@@ -146,6 +144,7 @@ const maxCursorFileSize = 32 << 20
 type changePrinter struct {
 	command    *cobra.Command
 	cursorPath string
+	lock       *os.File
 	follows    bool
 	savedAt    time.Time
 	// hasSavedStart means that the file's cursor has passed the current keys.
@@ -204,7 +203,7 @@ func (p *changePrinter) printChanges(ctx context.Context, changes []client.FeedC
 	if isTerminal(output) {
 		lines = escapeControlCharacters(lines.String())
 	}
-	if _, err := io.Copy(output, lines); err != nil {
+	if err := writeLines(output, p.lock, lines.Bytes()); err != nil {
 		return err
 	}
 	return waitForDelivery(ctx, output)

@@ -44,6 +44,26 @@ func endPartialLine(output io.Writer) error {
 	return err
 }
 
+// writeLines keeps lock non-empty during the write. A pipe or a socket cannot be read back, so only that tells the next run
+// that it must end a partial line.
+func writeLines(output io.Writer, lock *os.File, lines []byte) error {
+	lockInfo, err := lock.Stat()
+	if err != nil {
+		return err
+	}
+	if file, info := getFileInfo(output); lockInfo.Size() > 0 && (file == nil || !info.Mode().IsRegular()) {
+		lines = append([]byte{'\n'}, lines...)
+	}
+	// A hole needs no space on a full disk.
+	if err := lock.Truncate(1); err != nil {
+		return err
+	}
+	if _, err := output.Write(lines); err != nil {
+		return err
+	}
+	return lock.Truncate(0)
+}
+
 // waitForDelivery returns once a file is synced, or the reader of a pipe has read all of it. A power loss, or the exit of
 // that reader, would otherwise discard lines that the cursor has passed.
 func waitForDelivery(ctx context.Context, output io.Writer) error {

@@ -41,7 +41,7 @@ func printToPipe(t *testing.T, consume func(io.Reader)) error {
 		consume(reader)
 		_ = reader.Close()
 	}()
-	printer := &changePrinter{command: new(cobra.Command)}
+	printer := &changePrinter{command: new(cobra.Command), lock: createTestLock(t)}
 	printer.command.SetOut(writer)
 	return printer.printChanges(context.Background(), []client.FeedChange{{Key: "first"}, {Key: "second"}})
 }
