@@ -14,4 +14,6 @@ The rejected options were reasoned about, and not built.
 A difference that lasts for a minute is accepted, because the follower's machine may have been suspended, or the earlier time may have been the wrong one. That is safe in either case:
 a forward step leaves an undated range, which does not count toward the retention, and a backward step starts a new period with the same cursor, so no stored time ever changes.
 
+The follower's clock can be the wrong one, so [a difference only makes times doubtful](bug-local-clock-backdates-changes.md), and the manifest keeps that doubt until both clocks agree.
+
 A wrong time in a backlog can look plausible until a later change contradicts it. So an undated range starts at `confirmed_until`, the last time that was current when it was read.

@@ -16,7 +16,14 @@ func (a *Archive) catchUp(ctx context.Context, source Source, prefix string) err
 	if a.manifest.Cursor == "" {
 		return nil
 	}
-	last, checker := a.manifest.getLastPeriod(), newTimeChecker(&a.manifest, newReferenceClock(&a.manifest))
+	// The manifest has the clock offset of the follower's machine, and this machine's clock may be behind that.
+	_, reading, err := findFeedEnd(ctx, source)
+	if err != nil {
+		return err
+	}
+	clock := newReferenceClock(&a.manifest)
+	clock.setTime(getLaterTime(clock.getTime(), reading))
+	last, checker := a.manifest.getLastPeriod(), newTimeChecker(&a.manifest, clock)
 	var segment segmentFile
 	var writer *segmentWriter
 	endSegment := func() (err error) {
@@ -26,8 +33,8 @@ func (a *Archive) catchUp(ctx context.Context, source Source, prefix string) err
 		writer = nil
 		return err
 	}
-	err := readUntilCaughtUp(ctx, source, a.manifest.Cursor, func(batch client.ChangeBatch) error {
-		a.manifest.Cursor, batch.Changes = batch.Cursor, checker.checkBatch(batch, last)
+	err = readUntilCaughtUp(ctx, source, a.manifest.Cursor, func(batch client.ChangeBatch) error {
+		a.manifest.Cursor, batch.Changes = batch.Cursor, checker.checkBatch(batch, &a.manifest)
 		for index, change := range batch.Changes {
 			if !strings.HasPrefix(change.Key, prefix) {
 				continue

@@ -14,7 +14,7 @@ import (
 const clockTolerance = 2 * wire.MaxClockSkew
 
 // referenceClock estimates the cluster time with this machine's monotonic clock, so a step of the nodes' clocks does not
-// move it. The archive stores no time that contradicts it. It is safe for concurrent use.
+// move it. It can be wrong too, after a restart or a suspension, so a difference only makes times doubtful. It is safe for concurrent use.
 type referenceClock struct {
 	mutex sync.Mutex
 	// The cluster time was anchor at the local time anchoredAt.
@@ -50,12 +50,18 @@ func (c *referenceClock) isCurrent(reading time.Time) bool {
 	return reading.Sub(c.getTime()).Abs() <= clockTolerance
 }
 
-// getUpperBound returns a time that does not precede the present, given a recent reading that may be wrong or zero.
+// getUpperBound returns a time that precedes neither the clock nor reading, which may be wrong or zero. It ignores a reading
+// that is over maxLocalClockError ahead, which would make every point until then unrestorable. If the result precedes
+// reading, the caller must open an undated range.
 func (c *referenceClock) getUpperBound(reading time.Time) time.Time {
 	if c.isCurrent(reading) {
 		return getLaterTime(reading, c.getTime())
 	}
-	return c.getTime().Add(wire.MaxClockSkew)
+	upperBound := c.getTime().Add(wire.MaxClockSkew)
+	if reading.After(upperBound.Add(maxLocalClockError)) {
+		return upperBound
+	}
+	return getLaterTime(reading, upperBound)
 }
 
 // timeChecker compares the times of a feed with their order and with a referenceClock, before they are stored.
@@ -64,14 +70,12 @@ type timeChecker struct {
 	sharding client.Sharding
 	// The slices are indexed by the shard less 1. readings has the feed's last values, and completeUntil the latest plausible ones.
 	readings, completeUntil []time.Time
-	// isSetBack lasts from a reading that has fallen to the next current one. The times in between look like a backlog.
-	isSetBack []bool
 }
 
 // newTimeChecker continues the last period of m.
 func newTimeChecker(m *manifest, clock *referenceClock) *timeChecker {
 	checker := &timeChecker{
-		clock: clock, sharding: m.getSharding(), readings: make([]time.Time, m.ShardCount), isSetBack: make([]bool, m.ShardCount),
+		clock: clock, sharding: m.getSharding(), readings: make([]time.Time, m.ShardCount),
 		completeUntil: slices.Repeat([]time.Time{m.getLastPeriod().CompleteUntil}, m.ShardCount),
 	}
 	copy(checker.readings, listCursorTimes(m.Cursor))
@@ -88,37 +92,48 @@ func listCursorTimes(cursor string) (times []time.Time) {
 	return times
 }
 
-// checkBatch advances the times of p, and returns the changes to store. A change with an implausible time gets an upper
-// bound of its true time instead, and p records the range in which it may have been made.
-func (c *timeChecker) checkBatch(batch client.ChangeBatch, p *period) []Change {
-	changes, now := slices.Clone(batch.Changes), c.clock.getTime()
-	latest, upperBound := now, now.Add(wire.MaxClockSkew)
+// checkBatch advances the times of the last period of m, and returns the changes to store. A change with an implausible time
+// gets referenceClock.getUpperBound instead, and opens an undated range.
+func (c *timeChecker) checkBatch(batch client.ChangeBatch, m *manifest) []Change {
+	p, changes, now := m.getLastPeriod(), slices.Clone(batch.Changes), c.clock.getTime()
+	latest, isConfirmed := now, batch.IsCaughtUp
 	acceptTime := func(shardIndex int, instant time.Time) bool {
-		if c.isSetBack[shardIndex] && !c.clock.isCurrent(instant) || instant.After(now.Add(clockTolerance)) || instant.Before(c.completeUntil[shardIndex].Add(-maxCommitDelay)) {
+		if m.IsClockSetBack && !c.clock.isCurrent(instant) || instant.After(now.Add(clockTolerance)) || instant.Before(c.completeUntil[shardIndex].Add(-maxCommitDelay)) {
 			return false
 		}
 		c.completeUntil[shardIndex], latest = getLaterTime(c.completeUntil[shardIndex], instant), getLaterTime(latest, instant)
 		return true
 	}
+	previousReadings := slices.Clone(c.readings)
 	for shardIndex, reading := range batch.ShardsCompleteUntil {
 		hasFallen := reading.Before(getEarlierTime(c.readings[shardIndex], c.completeUntil[shardIndex]).Add(-clockTolerance))
-		c.isSetBack[shardIndex] = c.isSetBack[shardIndex] || hasFallen && !reading.IsZero()
+		m.IsClockSetBack, c.readings[shardIndex] = m.IsClockSetBack || hasFallen && !reading.IsZero(), reading
 	}
 	for index := range changes {
-		if change := &changes[index]; !acceptTime(c.sharding.GetShard(change.Key)-1, change.Time) {
-			change.Time = upperBound
-			p.addUndatedRange(upperBound)
+		change := &changes[index]
+		shardIndex := c.sharding.GetShard(change.Key) - 1
+		// Only a current reading tells a slow commit from a backward step of less than maxCommitDelay.
+		isBackdated := change.Time.Before(p.ConfirmedUntil.Add(-clockTolerance)) && !c.clock.isCurrent(c.readings[shardIndex])
+		if isBackdated || !acceptTime(shardIndex, change.Time) {
+			change.Time, isConfirmed = c.clock.getUpperBound(change.Time), false
+			m.openUndatedRange(change.Time)
 		}
 	}
-	for shardIndex, reading := range batch.ShardsCompleteUntil {
+	for shardIndex, reading := range c.readings {
 		// An unavailable shard repeats its last reading, which may be a wrong one that the clock has reached since.
-		if !reading.Equal(c.readings[shardIndex]) {
-			c.readings[shardIndex] = reading
-			c.isSetBack[shardIndex] = !acceptTime(shardIndex, reading) && c.isSetBack[shardIndex]
+		if !reading.Equal(previousReadings[shardIndex]) {
+			acceptTime(shardIndex, reading)
 		}
+		isConfirmed = isConfirmed && c.clock.isCurrent(reading) && !reading.After(c.completeUntil[shardIndex])
 	}
 	if latest.After(now) {
 		c.clock.setTime(latest)
+	}
+	if m.IsUndatedRangeOpen {
+		p.addUndatedRange(latest.Add(wire.MaxClockSkew))
+	}
+	if isConfirmed {
+		m.IsClockSetBack, m.IsUndatedRangeOpen = false, false
 	}
 	if p.CompleteUntil = slices.MinFunc(c.completeUntil, time.Time.Compare); c.clock.isCurrent(p.CompleteUntil) {
 		p.ConfirmedUntil = p.CompleteUntil

@@ -226,10 +226,9 @@ func (f *follower) preparePeriod(ctx context.Context, s *store) error {
 	if len(current.Periods) == 0 {
 		f.clock.setTime(reading)
 	}
-	startedAt := f.clock.getUpperBound(reading)
-	if err = s.startPeriod(cursor, startedAt); err == nil && len(current.Periods) > 0 {
-		ended := current.getLastPeriod()
-		f.ReportEvent(Gap{From: ended.CompleteUntil, Until: startedAt, Cause: ended.EndCause}.String())
+	if err = s.startPeriod(cursor, reading); err == nil && len(current.Periods) > 0 {
+		started := s.getManifest()
+		f.ReportEvent(started.getGapAfter(len(started.Periods) - 2).String())
 	}
 	return err
 }
@@ -362,6 +361,10 @@ func (f *follower) writeDueBase(ctx context.Context, s *store) error {
 			f.baseRetryDelay = 0
 			f.isBaseRequested.Store(false)
 			f.ReportEvent(fmt.Sprintf("Saved a base of %d keys, which is complete at %s.", keyCount, FormatTime(written.FinishedAt)))
+			if f.clock.getUpperBound(written.FinishedAt).Before(written.FinishedAt) {
+				// Only a feed that was opened after the base may end its undated range by catching up.
+				return fmt.Errorf("the base's time %s is over %v ahead of the follower's clock", FormatTime(written.FinishedAt), maxLocalClockError)
+			}
 			return nil
 		}
 	} else {
@@ -395,6 +398,6 @@ func (f *follower) writeBase(ctx context.Context, current *manifest, written *ba
 	if err != nil {
 		return 0, err
 	}
-	written.FinishedAt, written.SummaryStartedAt, written.Size = f.clock.getUpperBound(reading), summary.StartedAt, info.Size()
+	written.FinishedAt, written.SummaryStartedAt, written.Size = reading, summary.StartedAt, info.Size()
 	return summary.KeyCount, current.newBaseFile(f.directory, f.directory, *written).saveIndex(ctx)
 }

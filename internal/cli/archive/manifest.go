@@ -57,6 +57,10 @@ type manifest struct {
 	AreTimesChecked bool `json:"are_times_checked"`
 	// ClockOffset is the referenceClock less the wall clock of the follower's machine.
 	ClockOffset time.Duration `json:"clock_offset"`
+	// IsClockSetBack follows a reading that has fallen, after which wrong times look like a backlog. IsUndatedRangeOpen extends
+	// the last undated range. Both last until the feed has caught up, with a current reading of every shard.
+	IsClockSetBack     bool `json:"is_clock_set_back,omitempty"`
+	IsUndatedRangeOpen bool `json:"is_undated_range_open,omitempty"`
 	// UnusableFiles has the error of each listed file that failed its last verification, by name.
 	UnusableFiles map[string]string `json:"unusable_files,omitempty"`
 	// BaseError is that of the last attempt to write a base.

@@ -45,6 +45,13 @@ func (p *period) addUndatedRange(until time.Time) {
 	p.UndatedRanges = mergeRanges(append(slices.Clip(p.UndatedRanges), TimeRange{getEarlierTime(p.ConfirmedUntil, until), until}))
 }
 
+// openUndatedRange must accompany each stored time that the cluster and the referenceClock disagree on. Either may be
+// wrong, so the range ends only once they agree again.
+func (m *manifest) openUndatedRange(storedTime time.Time) {
+	m.getLastPeriod().addUndatedRange(storedTime)
+	m.IsUndatedRangeOpen = true
+}
+
 // getLatestTime returns the greatest time that p has.
 func (p *period) getLatestTime() time.Time {
 	latest := p.CompleteUntil

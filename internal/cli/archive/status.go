@@ -13,6 +13,8 @@ import (
 // FormatTime returns a form that ParseTime reads.
 func FormatTime(instant time.Time) string { return instant.UTC().Format("2006-01-02T15:04:05.000Z") }
 
+const undatedCause = "the cluster's or the follower's clock was wrong, so the times of those changes are unknown"
+
 // Gap is a period whose changes the archive lacks. From is zero before the archive's start, and Until after its end.
 type Gap struct {
 	From  time.Time `json:"from,omitzero"`
@@ -44,7 +46,7 @@ type Status struct {
 	IsRestorable     bool        `json:"is_restorable"`
 	RestorableRanges []TimeRange `json:"restorable_ranges"`
 	Gaps             []Gap       `json:"gaps"`
-	// UndatedRanges have changes, but no restorable points, because the cluster's clock was wrong.
+	// UndatedRanges have changes, but no restorable points, because a clock was wrong.
 	UndatedRanges []TimeRange `json:"undated_ranges,omitempty"`
 	// UnusableFiles has the error of each file that is absent or known to be damaged, by name.
 	UnusableFiles map[string]string `json:"unusable_files,omitempty"`
@@ -74,7 +76,12 @@ func (m *manifest) getStatus(directory string) Status {
 		status.IsRestorable = slices.ContainsFunc(m.listBaseRanges(directory, p, status.UnusableFiles), func(candidate baseRange) bool {
 			return candidate.reachesEnd && candidate.containsTime(p.CompleteUntil)
 		})
-		status.RestorableRanges = append(status.RestorableRanges, m.listRestorableRanges(directory, periodIndex, status.UnusableFiles)...)
+		for _, restorable := range m.listRestorableRanges(directory, periodIndex, status.UnusableFiles) {
+			// FormatTime truncates, which would print a start that precedes the range.
+			if restorable.From = restorable.From.Add(time.Millisecond - 1).Truncate(time.Millisecond); restorable.containsTime(restorable.From) {
+				status.RestorableRanges = append(status.RestorableRanges, restorable)
+			}
+		}
 		status.UndatedRanges = append(status.UndatedRanges, p.UndatedRanges...)
 	}
 	return status
@@ -141,8 +148,11 @@ func (m *manifest) listGapsSince(since time.Time) []Gap {
 	gaps := append([]Gap{m.getInitialGap()}, m.listGaps()...)
 	for _, p := range m.Periods {
 		for _, undated := range p.UndatedRanges {
-			gaps = append(gaps, Gap{undated.From, undated.Until, "the cluster's clock was wrong, so the times of those changes are unknown"})
+			gaps = append(gaps, Gap{undated.From, undated.Until, undatedCause})
 		}
+	}
+	if m.IsUndatedRangeOpen && len(m.getLastPeriod().UndatedRanges) > 0 {
+		gaps[len(gaps)-1].Until = time.Time{}
 	}
 	return slices.DeleteFunc(gaps, func(gap Gap) bool { return !gap.Until.IsZero() && !gap.Until.After(since) })
 }
@@ -157,7 +167,7 @@ func (status Status) FormatLines() string {
 		fmt.Fprintln(&text, gap)
 	}
 	for _, undated := range status.UndatedRanges {
-		fmt.Fprintf(&text, "No point from %s to %s can be restored, because the cluster's clock was wrong.\n", FormatTime(undated.From), FormatTime(undated.Until))
+		fmt.Fprintf(&text, "No point from %s to %s can be restored, because %s.\n", FormatTime(undated.From), FormatTime(undated.Until), undatedCause)
 	}
 	for _, name := range slices.Sorted(maps.Keys(status.UnusableFiles)) {
 		fmt.Fprintf(&text, "The file %s is unusable: %s.\n", name, status.UnusableFiles[name])

@@ -181,9 +181,13 @@ func (s *store) updateCommitted(update func(*manifest)) error {
 	})
 }
 
-// startPeriod follows a gap, or creates the first period.
-func (s *store) startPeriod(cursor string, startedAt time.Time) error {
-	return s.applyUpdate(func() error { return s.appendPeriod(cursor, startedAt, startedAt) })
+// startPeriod follows a gap, or creates the first period. reading is the cluster time of cursor.
+func (s *store) startPeriod(cursor string, reading time.Time) error {
+	return s.applyUpdate(func() error {
+		startedAt := s.clock.getUpperBound(reading)
+		s.pending.IsUndatedRangeOpen = !s.clock.isCurrent(reading)
+		return s.appendPeriod(cursor, startedAt, startedAt)
+	})
 }
 
 func (s *store) appendPeriod(cursor string, startedAt, completeUntil time.Time) error {
@@ -211,17 +215,17 @@ func (s *store) restartPeriod(cause string) error {
 
 // acceptClockStep sets the clock to a cluster time that has differed from it for long. Times only ascend within a period.
 func (s *store) acceptClockStep(step clockStepError) error {
-	var latest time.Time
+	var isSetBack bool
 	err := s.applyUpdate(func() error {
 		last := s.pending.getLastPeriod()
-		latest = last.getLatestTime()
 		s.clock.setTime(step.reading.Add(time.Since(step.readAt)))
-		if s.pending.ClockOffset = s.clock.getOffset(); !latest.After(s.clock.getTime()) {
-			last.addUndatedRange(s.clock.getTime())
+		latest, now := last.getLatestTime(), s.clock.getTime()
+		if s.pending.ClockOffset, isSetBack = s.clock.getOffset(), latest.After(now.Add(clockTolerance)); !isSetBack {
+			last.addUndatedRange(getLaterTime(latest, now))
 		}
 		return nil
 	})
-	if err == nil && latest.After(s.clock.getTime()) {
+	if err == nil && isSetBack {
 		return s.restartPeriod("the cluster's clock was set back")
 	}
 	return cmp.Or(err, s.commit())
@@ -275,7 +279,7 @@ func (s *store) replaceActiveSegment() error {
 // addBatch appends the next batch of the feed, which the next commit makes durable.
 func (s *store) addBatch(batch client.ChangeBatch) error {
 	return s.applyUpdate(func() error {
-		changes := s.checker.checkBatch(batch, s.pending.getLastPeriod())
+		changes := s.checker.checkBatch(batch, &s.pending)
 		for _, change := range changes {
 			s.pending.addUncheckedChange(s.pending.getSharding().GetShard(change.Key), change.Time)
 		}
@@ -307,9 +311,13 @@ func (s *store) setNewestWriteTime(shard int, newest time.Time) {
 	delete(s.pending.UncheckedShards, shard)
 }
 
-// addBase lists a base of the last period, whose files are durable.
+// addBase lists a base of the last period, whose files are durable. added.FinishedAt is an unchecked reading of the cluster time.
 func (s *store) addBase(added base) error {
 	return s.applyUpdate(func() error {
+		reading := added.FinishedAt
+		if added.FinishedAt = s.clock.getUpperBound(reading); reading.After(added.FinishedAt) {
+			s.pending.openUndatedRange(added.FinishedAt)
+		}
 		last := s.pending.getLastPeriod()
 		last.Bases, s.pending.BaseError = append(slices.Clip(last.Bases), added), ""
 		return s.commitLocked()
