@@ -21,8 +21,8 @@ const readRetryDelay = 10 * time.Second
 
 // verifiedFile is the state in which a follower has last read a file.
 type verifiedFile struct {
-	// info is nil for an absent file.
-	info fs.FileInfo
+	// info and indexInfo are nil for an absent file.
+	info, indexInfo fs.FileInfo
 	// retryAt is zero unless the file was unreadable.
 	retryAt time.Time
 }
@@ -33,6 +33,12 @@ func isUnmodified(first, second fs.FileInfo) bool {
 		return first == second
 	}
 	return os.SameFile(first, second) && first.Size() == second.Size() && first.ModTime().Equal(second.ModTime())
+}
+
+// getIndexInfo returns nil for an absent index.
+func (f *dataFile) getIndexInfo() fs.FileInfo {
+	info, _ := os.Stat(f.path + indexSuffix) // verifyIndex gets the same error.
+	return info
 }
 
 // maintainFiles prunes, and verifies each file once and after each modification. It starts with the newest, and returns
@@ -55,7 +61,8 @@ func (f *follower) maintainFiles(ctx context.Context, s *store) error {
 func (f *follower) verifyFile(ctx context.Context, s *store, file *dataFile) (hasChanged bool, _ error) {
 	info, _ := os.Stat(file.path) // verifyContent gets the same error.
 	previous, wasVerified := f.verifiedFiles[file.path]
-	if file.isActive && s.hasActiveSegment() || wasVerified && isUnmodified(previous.info, info) && (previous.retryAt.IsZero() || time.Now().Before(previous.retryAt)) {
+	isUnchanged := wasVerified && isUnmodified(previous.info, info) && isUnmodified(previous.indexInfo, file.getIndexInfo())
+	if file.isActive && s.hasActiveSegment() || isUnchanged && (previous.retryAt.IsZero() || time.Now().Before(previous.retryAt)) {
 		return false, nil
 	}
 	err := file.verifyContent(ctx)
@@ -67,7 +74,7 @@ func (f *follower) verifyFile(ctx context.Context, s *store, file *dataFile) (ha
 	if ctx.Err() != nil {
 		return false, ctx.Err()
 	}
-	name, message, verified := filepath.Base(file.path), "", verifiedFile{info: info}
+	name, message, verified := filepath.Base(file.path), "", verifiedFile{info: info, indexInfo: file.getIndexInfo()}
 	if err != nil {
 		if message = errors.Unwrap(err).Error(); frames.IsReadError(err) {
 			verified.retryAt = time.Now().Add(readRetryDelay)

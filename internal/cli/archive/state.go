@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -66,10 +68,9 @@ func (a *Archive) ReadState(ctx context.Context, instant time.Time, prefix strin
 	}
 	var restoreStartedAt time.Time
 	if err == nil {
+		isOfUnfinishedRestore := r.newRestoreDetector(summary)
 		err = r.replaySegments(ctx, start, func(change Change) error {
-			// A shard's complete version enters the generation of a restore only once that has ended.
-			complete := wire.Version(summary.StartVersions[a.manifest.getSharding().GetShard(change.Key)])
-			if complete != 0 && wire.Version(change.Version).GetGeneration() > complete.GetGeneration() {
+			if isOfUnfinishedRestore(change) {
 				restoreStartedAt = getEarlierTime(cmp.Or(restoreStartedAt, change.Time), change.Time)
 			}
 			return a.applyChange(change, &summary, receiver)
@@ -81,6 +82,26 @@ func (a *Archive) ReadState(ctx context.Context, instant time.Time, prefix strin
 	summary.StartedAt, summary.FinishedAt, summary.KeyCount, summary.ByteCount = r.instant, r.instant, 0, 0
 	summary.NewestWriteAt = getLaterTime(summary.NewestWriteAt, a.manifest.NewestWriteAt)
 	return summary, err
+}
+
+// newRestoreDetector returns a function that reports whether a change is from a restore whose end some shard lacks. summary
+// has the ShardVersions of the base, and the complete versions as StartVersions.
+func (r stateReader) newRestoreDetector(summary backup.Summary) func(Change) bool {
+	baseVersions, sharding := maps.Clone(summary.ShardVersions), r.manifest.getSharding()
+	minComplete := uint64(math.MaxUint64)
+	for _, version := range summary.StartVersions {
+		minComplete = min(minComplete, cmp.Or(version, minComplete))
+	}
+	return func(change Change) bool {
+		shard := sharding.GetShard(change.Key)
+		isLaterThan := func(version uint64) bool {
+			return version != 0 && wire.Version(change.Version).GetGeneration() > wire.Version(version).GetGeneration()
+		}
+		// A shard's complete version enters the generation of a restore only once that has ended. A reset leaves shards in
+		// different generations, so another shard counts only for a new generation that the slowest shard's feed may precede.
+		return isLaterThan(summary.StartVersions[shard]) ||
+			isLaterThan(minComplete) && isLaterThan(baseVersions[shard]) && change.Time.After(r.instant.Add(-clockTolerance))
+	}
 }
 
 func (r stateReader) isInRange(restorable TimeRange) bool { return restorable.containsTime(r.instant) }
