@@ -131,10 +131,16 @@ func (client *Client) CloseImportRun(ctx context.Context, run *ImportRun, isComp
 // prefix gets those of all tokens.
 func (client *Client) ListOpenImports(ctx context.Context, shards []int) ([]OpenImport, error) {
 	list, err := client.ListImports(ctx, shards)
+	for _, run := range list.FinishedJobs {
+		if run.IsAborted() && run.ShardCount > 0 {
+			list.Runs = append(list.Runs, run)
+		}
+	}
+	slices.SortFunc(list.Runs, func(first, second OpenImport) int { return strings.Compare(first.ID, second.ID) })
 	return list.Runs, err
 }
 
-// ImportList has the result of ListOpenImports, and the token's finished runs that have a Job.
+// ImportList has the open runs, and the token's finished or aborted runs that have a Job.
 type ImportList = publicapi.OpenRunsResponse
 
 // ListImports returns the runs that any of shards knows.

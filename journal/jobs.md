@@ -22,11 +22,12 @@ A restore of all shards keeps the same record in its restore record, because clo
 | Its path | A nightly file would be skipped. |
 | Its size and time | A new download of the same content would be a new job, and a pipe has neither. |
 | Its digest | It needs the whole input, and an import must start before it reads. |
-| The size and time at the start, and then the digest | Chosen. A process that finds its digest in another run ends its own, and continues that one. |
+| The size and time at the start, and then the digest | A copy had another time, so it was a new job until the digest was recorded. |
+| The size and both ends at the start, and then the digest | Chosen. A process that finds its digest in another run ends its own, and continues that one. |
 
 `--job NAME` asks for a new job. A flag such as `--again` was rejected, because its own repetition would erase writes.
 
-A complete job cannot tell a retry from a rollback or a nightly reset, for which exit code 0 would be a wrong answer. So it is a success only for 12 hours, and only until a later import of the token has overwritten a key. Otherwise the command fails.
+A complete job cannot tell a retry from a rollback or a nightly reset, for which exit code 0 would be a wrong answer. So it is a success only for 12 hours, and only [with evidence](bug-job-without-evidence.md) that its result stands. Otherwise the command fails.
 
 ### A killed import's delayed request
 
@@ -44,7 +45,7 @@ A failed import stays open for 72 hours, and counts against its token's 256. Pro
 
 ## What remains
 
-- The cluster forgets a job after 72 hours, or after 128 later ones of its token. A repetition with another token is a new job.
+- The cluster forgets a job after 72 hours, or after 128 later ones of its token. A repetition with another token is a new job. See [the bug](bug-forgotten-job.md).
 - A plain `POST /v1/import` that is delayed starts on arrival, like any write with an unknown outcome. Its sender can cancel it, or pass `max_version`.
 - An export that another program has written can be cut at the end of a line by a power loss. Only an end marker would show that, which other readers of JSON Lines would not expect.
 - `import finish` cannot know of a second file for the same shards.

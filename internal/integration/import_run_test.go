@@ -305,9 +305,12 @@ func TestFailedImportThatCannotBeResumedLeavesNoRun(t *testing.T) {
 	cluster.requireRun(1, "is a directory", "import", cluster.directory)
 	cluster.requireRun(1, "gzip", "import", cluster.writeFile("compressed", "\x1f\x8b\x08\x00"))
 	cluster.requireRun(1, "line 1", "import", cluster.writeFile("malformed", "{oops\n"), "--checkpoint", cluster.getPath("checkpoint"))
+	input := cluster.writeFile("input", formatLines(t, racedValues))
+	proxyURL := cluster.interceptFirstImport(func(writer http.ResponseWriter, _ func() int) { writer.WriteHeader(http.StatusRequestEntityTooLarge) })
+	cluster.requireRun(1, "413", "import", input, "--endpoints", cluster.startProxyWithoutJobs(proxyURL))
 	cluster.requireNoOpenImport()
 	cluster.changeKeys()
-	cluster.requireRun(0, "", "import", cluster.writeFile("input", formatLines(t, racedValues)), "--checkpoint", cluster.getPath("checkpoint"))
+	cluster.requireRun(0, "", "import", input, "--checkpoint", cluster.getPath("checkpoint"))
 	cluster.requireContent(racedValues)
 }
 

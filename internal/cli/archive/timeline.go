@@ -42,6 +42,9 @@ type keyState struct {
 	file     *dataFile
 	location location
 	isChange bool
+	// hasRevokedWriter means that an unselected token wrote it in the undone period, and is no longer valid. That may be
+	// a stolen one of another undo.
+	hasRevokedWriter bool
 }
 
 func newChangeState(change Change, file *dataFile, located location) *keyState {
@@ -140,6 +143,8 @@ func (t *timeline) updateTaint(state *keyState, isUndone bool) {
 func (t *timeline) selectOutcome() UndoOutcome {
 	isTargetKnown := t.target.isKnown && !slices.ContainsFunc(t.bridges, func(bridge *keyState) bool { return !bridge.isKnown })
 	switch {
+	case isTargetKnown && t.last.isEqual(t.target) && t.target.hasRevokedWriter:
+		return OutcomeLaterWrite
 	case isTargetKnown && t.last.isEqual(t.target) && (!t.isTargetTainted || t.cleanState == nil):
 		return OutcomeUnchanged
 	case !t.isLastUndone && t.cleanState == nil:

@@ -108,7 +108,7 @@ func (a *Archive) Undo(ctx context.Context, source Source, clusterID string, wri
 		default:
 			return report(key, outcome, folded.lastWriter)
 		}
-		if result.PlannedWriteCount++; folded.isTargetTainted {
+		if result.PlannedWriteCount++; folded.isTargetTainted || folded.target.hasRevokedWriter {
 			hasTaintedTarget[key] = true
 		}
 		condition := WriteCondition{Version: folded.lastVersion}

@@ -22,7 +22,8 @@ type undoPlanner struct {
 	archive *Archive
 	options UndoOptions
 	result  *UndoResult
-	known   lineages
+	// known has the tokens of the archive, and current those of the cluster.
+	known, current lineages
 	// isSelected is indexed by token ID, and reports that its changes are undone.
 	isSelected map[string]bool
 	// periods are those that can have a change to undo.
@@ -61,6 +62,13 @@ func (planner *undoPlanner) isUndone(change Change) bool {
 	return !change.Time.Before(planner.options.Since) && planner.isSelected[change.TokenID]
 }
 
+// hasRevokedWriter returns keyState.hasRevokedWriter.
+func (planner *undoPlanner) hasRevokedWriter(change Change) bool {
+	_, isKnown := planner.known[change.TokenID]
+	_, isValid := planner.current[change.TokenID]
+	return isKnown && !isValid && !planner.isSelected[change.TokenID] && !change.Time.Before(planner.options.Since)
+}
+
 // isUntraced reports that an unknown token may be a descendant of a selected one, or even with KeepsCreated a replacement.
 func (planner *undoPlanner) isUntraced(tokenID string) bool {
 	_, isKnown := planner.known[tokenID]
@@ -74,6 +82,7 @@ func (planner *undoPlanner) selectTokens(ctx context.Context, source Source) err
 	if err = cmp.Or(err, current.addTokens(snapshot.Tokens)); err != nil {
 		return fmt.Errorf("list the tokens: %w", err)
 	}
+	planner.current = current
 	maps.Copy(planner.known, current)
 	planner.isSelected = planner.known.selectTokens(options.TokenIDs, options.OwnTokenID, options.KeepsCreated)
 	result.ValidTokenIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(current)), func(id string) bool { return !planner.isSelected[id] })
@@ -147,7 +156,9 @@ func (planner *undoPlanner) readTimelines(ctx context.Context, keys []string) ([
 		}
 		for _, segment := range read.segments {
 			err := segment.visitKeys(ctx, keys, func(keyIndex int, change Change, located location) error {
-				timelines[keyIndex].addChange(change, newChangeState(change, segment.dataFile, located), planner.isUndone(change))
+				state := newChangeState(change, segment.dataFile, located)
+				state.hasRevokedWriter = planner.hasRevokedWriter(change)
+				timelines[keyIndex].addChange(change, state, planner.isUndone(change))
 				return nil
 			})
 			if err != nil {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -19,6 +21,8 @@ type LastRestore struct {
 	// Job is zero if no command can repeat it.
 	Job bulk.Job
 	run client.RestoreRun
+	// addsOverwrite means that this command has --overwrite, and that of run lacked it.
+	addsOverwrite bool
 }
 
 // GetLastRestore returns what a restore with options may repeat.
@@ -32,10 +36,11 @@ func GetLastRestore(ctx context.Context, cluster bulk.Cluster, options RestoreOp
 
 // newLastRestore lets a repetition add --overwrite, until the restore has ended. From then on that is another command.
 func newLastRestore(run client.RestoreRun, options RestoreOptions) LastRestore {
-	if run.Phase == wire.RestoreEnded && (options.MayOverwrite || options.DeleteExtraKeys) && !strings.HasPrefix(run.ID, overwriteRunPrefix) {
+	addsOverwrite := (options.MayOverwrite || options.DeleteExtraKeys) && !strings.HasPrefix(run.ID, overwriteRunPrefix)
+	if run.Phase == wire.RestoreEnded && addsOverwrite {
 		return LastRestore{run: run}
 	}
-	return LastRestore{Job: bulk.ParseJob(run.Job), run: run}
+	return LastRestore{Job: bulk.ParseJob(run.Job), run: run, addsOverwrite: addsOverwrite}
 }
 
 // IsInProgress reports that shards may be closed.
@@ -56,10 +61,20 @@ func (last LastRestore) Complete(ctx context.Context, cluster bulk.Cluster) (Res
 		return totals, err
 	}
 	if last.run.Phase == wire.RestoreEnded && !slices.ContainsFunc(states, isRestoring) {
+		if slices.ContainsFunc(states, func(state client.RestoreState) bool { return state.Generation > last.run.Generation }) {
+			return totals, last.Job.NewRepetitionError(time.Now(), "a shard has been reset or recovered since, and may have lost its keys")
+		}
 		return totals, cluster.NewRepetitionError(ctx, last.Job)
 	}
 	if _, err := openShards(ctx, cluster, func(_ int, generation uint64) bool { return generation <= last.run.Generation }); err != nil {
 		return totals, err
+	}
+	if run := last.run; last.addsOverwrite {
+		// The ended run must have the flag, or the repetition of this command would be a new job. A node of format 7 refuses that.
+		run.ID = overwriteRunPrefix + run.ID
+		if !errors.Is(commitPhase(context.WithoutCancel(ctx), cluster, run, wire.RestoreEnded), publicapi.ErrPreconditionFailed) {
+			return totals, nil
+		}
 	}
 	endRun(ctx, cluster, last.run)
 	return totals, nil

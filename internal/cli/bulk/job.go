@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // NewJobAdvice ends the messages about a job that a command cannot continue.
@@ -20,6 +21,12 @@ const NewJobAdvice = "To start a new job, which overwrites the writes since then
 // maxRepetitionDelay is the time after its start in which a complete job is reported as a success. A later command is more
 // likely a scheduled one that expects a new job, so it fails.
 const maxRepetitionDelay = 12 * time.Hour
+
+// The values of the fields that end the record of a Job.
+const (
+	storedField = iota + 1
+	processedField
+)
 
 // Job is what the cluster records of a command that changes many keys, so that a repetition continues it. No field depends
 // on when the repetition runs. The record only grows: the fields from InputDigest on are appended later.
@@ -33,6 +40,8 @@ type Job struct {
 	Instant     time.Time
 	// IsStored means that only deletions remain.
 	IsStored bool
+	// IsProcessed means that no key remains to store or delete. It is recorded only for a job that "import finish" may end.
+	IsProcessed bool
 }
 
 // NewJob returns a job that starts now. source is empty for a pipe.
@@ -44,7 +53,7 @@ func NewJob(source string, command ...any) Job {
 	return job
 }
 
-// String returns the record, which has at most 64 bytes without IsStored, and is empty for the zero Job.
+// String returns the record, which has at most 64 bytes without IsStored and IsProcessed, and is empty for the zero Job.
 func (job Job) String() string {
 	if job.Command == 0 {
 		return ""
@@ -54,7 +63,10 @@ func (job Job) String() string {
 		fields = append(fields, job.InputDigest, uint64(max(0, job.Instant.UnixMicro())))
 	}
 	if job.IsStored {
-		fields = append(fields, 1)
+		fields = append(fields, storedField)
+	}
+	if job.IsProcessed {
+		fields = append(fields, processedField)
 	}
 	var record strings.Builder
 	for _, field := range fields {
@@ -65,12 +77,13 @@ func (job Job) String() string {
 
 // ParseJob reverses Job.String. It returns the zero Job for the record of another program.
 func ParseJob(record string) Job {
-	var fields [6]uint64
+	var fields [7]uint64
 	texts := strings.Split(record, ".")
 	for index, text := range texts[:min(len(texts)-1, len(fields))] {
 		fields[index], _ = strconv.ParseUint(text, 36, 64) // The comparison below finds a malformed field.
 	}
-	job := Job{Command: fields[0], Source: fields[1], StartedAt: time.UnixMilli(int64(fields[2])), InputDigest: fields[3], IsStored: fields[5] != 0}
+	job := Job{Command: fields[0], Source: fields[1], StartedAt: time.UnixMilli(int64(fields[2])), InputDigest: fields[3]}
+	job.IsStored, job.IsProcessed = fields[5] == storedField, slices.Contains(fields[5:], processedField)
 	if fields[4] != 0 {
 		job.Instant = time.UnixMicro(int64(fields[4]))
 	}
@@ -92,6 +105,14 @@ func (job Job) HasSameInput(other Job) bool {
 
 // FormatStart returns StartedAt for a message.
 func (job Job) FormatStart() string { return job.StartedAt.UTC().Format(time.RFC3339) }
+
+// CheckAge refuses to continue a job with an age if the operator, at the time now, more likely expects a new one.
+func (job Job) CheckAge(now time.Time) error {
+	if now.Sub(job.StartedAt) <= maxRepetitionDelay {
+		return nil
+	}
+	return fmt.Errorf("the same command has started a job at %s, so its age would count from then: give an absolute time, or add --job with a new name", job.FormatStart())
+}
 
 // CompleteJobError is the result of a command whose job an earlier process has completed. The command has changed nothing,
 // and exits with 0.
@@ -120,7 +141,8 @@ func (job Job) NewRepetitionError(now time.Time, objection string) error {
 // listedJob is one of the token's runs. Its job is zero unless this program has recorded one.
 type listedJob struct {
 	client.OpenImport
-	job        Job
+	job Job
+	// isFinished means that some shard has finished the run, and none has aborted it.
 	isFinished bool
 }
 
@@ -136,7 +158,8 @@ func (cluster Cluster) listJobs(ctx context.Context, shards []int) (list jobList
 		imports, err := cluster.Client.ListImports(ctx, shards)
 		for index, run := range slices.Concat(imports.Runs, imports.FinishedJobs) {
 			if run.IsOwn {
-				list.jobs = append(list.jobs, listedJob{run, ParseJob(run.Job), index >= len(imports.Runs)})
+				job := ParseJob(strings.TrimSuffix(run.Job, wire.AbortedJobSuffix))
+				list.jobs = append(list.jobs, listedJob{run, job, index >= len(imports.Runs) && !run.IsAborted()})
 			}
 		}
 		list.recordsJobs = imports.RecordsJobs
@@ -161,20 +184,27 @@ func (list jobList) findID(id string) (listedJob, bool) {
 }
 
 // newRepetitionError is Job.NewRepetitionError, with an objection if the command may be the rollback of a later import.
-func (list jobList) newRepetitionError(job Job) error {
+// Open, finished and aborted runs all count. A created key matters only to a restore, which also says which keys are absent.
+func (list jobList) newRepetitionError(job Job, isRestore bool) error {
 	var objection string
-	if slices.ContainsFunc(list.jobs, func(later listedJob) bool {
-		return later.job != job && later.StartedAt.After(job.StartedAt) && later.OverwrittenCount > 0
-	}) {
-		objection = "a later import of this token has overwritten keys"
+	for _, later := range list.jobs {
+		switch {
+		case later.job == job || !later.StartedAt.After(job.StartedAt):
+		case later.OverwrittenCount > 0:
+			objection = "a later import of this token has overwritten keys"
+		case later.CreatedCount > 0 && isRestore:
+			objection = "a later import of this token has created keys"
+		case later.job.IsStored:
+			objection = "a later restore of a prefix may have deleted keys"
+		}
 	}
 	return job.NewRepetitionError(time.Now(), objection)
 }
 
-// NewRepetitionError returns the result of a command that repeats a complete job without a run.
+// NewRepetitionError returns the result of a command that repeats a complete restore of all shards.
 func (cluster Cluster) NewRepetitionError(ctx context.Context, job Job) error {
 	list, err := cluster.listJobs(ctx, cluster.Sharding.ListShards())
-	return cmp.Or(err, list.newRepetitionError(job))
+	return cmp.Or(err, list.newRepetitionError(job, true))
 }
 
 // JobRecord holds the Job of a command that stores its keys by other means. It is a run without keys, in one shard.
@@ -199,11 +229,8 @@ func (cluster Cluster) RecordJob(ctx context.Context, job Job) (JobRecord, error
 	record.run = run
 	if listed, exists := list.findJob(func(listed listedJob) bool { return listed.job.HasSameSource(job) }); exists {
 		run.ID, record.Job, record.IsResumed, record.IsComplete = listed.ID, listed.job, true, listed.isFinished
-		if job.StartedAt.Sub(listed.job.StartedAt) > maxRepetitionDelay {
-			err = fmt.Errorf("the same command has started a job at %s, so its age would count from then: give an absolute time, or add --job with a new name",
-				listed.job.FormatStart())
-		}
-		return record, err
+		run.Job = listed.job.String()
+		return record, listed.job.CheckAge(job.StartedAt)
 	}
 	run.Job = job.String()
 	return record, cluster.StartImport(ctx, run, func(client.ImportRunStatus) error { return nil })
@@ -228,7 +255,7 @@ func (cluster Cluster) DiscardJobRecord(ctx context.Context, job Job) {
 	ctx, cancel := context.WithTimeout(ctx, client.ImportCleanupTimeout)
 	defer cancel()
 	list, _ := cluster.listJobs(ctx, []int{1}) // After an error, the record expires.
-	if listed, exists := list.findJob(func(listed listedJob) bool { return listed.job.HasSameSource(job) }); exists {
-		JobRecord{cluster: cluster, run: &client.ImportRun{ID: listed.ID, Shards: []int{1}}}.Discard(ctx)
+	if listed, exists := list.findJob(func(listed listedJob) bool { return listed.job.HasSameSource(job) }); exists && !listed.IsAborted() {
+		JobRecord{cluster: cluster, run: &client.ImportRun{ID: listed.ID, Shards: []int{1}, Job: listed.Job}}.Discard(ctx)
 	}
 }

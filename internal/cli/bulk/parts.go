@@ -28,12 +28,12 @@ func (run *Run) recordCompletePart(ctx context.Context) error {
 	return err
 }
 
-// CheckParts refuses to finish a named import of this token if a shard's part has not succeeded.
+// CheckParts refuses to finish an import of this token while a shard's part has not succeeded, or its job has keys left.
 func (cluster Cluster) CheckParts(ctx context.Context, run *client.ImportRun) error {
 	list, err := cluster.listJobs(ctx, run.Shards)
 	listed, exists := list.findID(run.ID)
 	// The finish itself reports a shard that has lost the run or its keys.
-	if !exists || !list.recordsJobs || listed.isFinished || listed.ShardCount < len(run.Shards) {
+	if !exists || !list.recordsJobs || listed.isFinished || listed.IsAborted() || listed.ShardCount < len(run.Shards) {
 		return err
 	}
 	if listed.Refusal != "" {
@@ -43,6 +43,8 @@ func (cluster Cluster) CheckParts(ctx context.Context, run *client.ImportRun) er
 	}
 	const advice = `Run each part, which keeps later writes, and finish again. To give up, run "shiftkv import abort"`
 	switch {
+	case listed.job.Command != 0 && !listed.job.IsProcessed:
+		return errors.New(`its command has not processed all keys. Repeat that command, which keeps later writes. To give up, run "shiftkv import abort"`)
 	case listed.Job == partsBegun, listed.Job == "" && listed.StoredCount == 0:
 		return errors.New("no part has succeeded. " + advice)
 	case listed.Job == partsComplete && listed.JobShardCount < len(run.Shards):

@@ -123,10 +123,15 @@ func (run *Run) startImport(ctx context.Context) error {
 	return run.cluster.StartImport(ctx, run.run, func(status client.ImportRunStatus) error { return run.joinImport(ctx, status) })
 }
 
-// abortImport needs no result, because a run without keys is harmless, and expires.
+// abortImport also discards the job, so the next command is a new one. It needs no result, because a run without keys is
+// harmless, and expires.
 func (run *Run) abortImport(ctx context.Context) {
 	run.stopRenewal()
-	_, _ = run.cluster.sendCleanupAction(ctx, run.cluster.Client.AbortImportRun, run.run)
+	discarded := *run.run
+	if run.hasJob() {
+		discarded.Job = run.job.String()
+	}
+	_, _ = run.cluster.sendCleanupAction(ctx, run.cluster.Client.AbortImportRun, &discarded)
 }
 
 // joinImport saves the checkpoint, and keeps the run open.
@@ -205,13 +210,14 @@ func (run *Run) ImportAndDelete(ctx context.Context, sorter *shardsort.Sorter, o
 	if err = run.extendJob(ctx, job); err == nil && !job.IsStored {
 		totals, err = run.cluster.Import(ctx, sorter, options)
 	}
-	if err == nil && run.hasJob() && !options.IfAbsent && totals.SkippedCount+totals.ResumedCount > 0 {
-		err = run.checkOverlap(ctx)
-	}
+	mayHaveSkippedKeys := job.IsStored || totals.SkippedCount+totals.ResumedCount > 0
 	if job.IsStored = true; err == nil && deleteKeys != nil {
 		if err = run.extendJob(ctx, job); err == nil {
 			err = deleteKeys()
 		}
+	}
+	if err == nil && run.hasJob() && !options.IfAbsent && mayHaveSkippedKeys {
+		err = run.checkOverlap(ctx)
 	}
 	if err == nil {
 		err = run.completeImport(ctx, &totals)

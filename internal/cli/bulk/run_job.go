@@ -2,7 +2,9 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
@@ -19,7 +21,7 @@ func (run *Run) openJob(ctx context.Context, isSourceExact bool) error {
 	switch {
 	case !exists:
 		return run.startImport(ctx)
-	case listed.isFinished || listed.job.InputDigest != 0 || listed.ShardCount == len(run.run.Shards):
+	case listed.isFinished || listed.IsAborted() || listed.job.InputDigest != 0 || listed.ShardCount == len(run.run.Shards):
 		return run.continueJob(ctx, listed)
 	}
 	// That process has not started in every shard, so it has read and stored nothing.
@@ -32,10 +34,17 @@ func (run *Run) openJob(ctx context.Context, isSourceExact bool) error {
 func (run *Run) continueJob(ctx context.Context, listed listedJob) error {
 	run.stopRenewal()
 	run.run, run.job, run.isResumed = &client.ImportRun{ID: listed.ID, Shards: run.run.Shards, Fence: listed.Fence + 1}, listed.job, true
-	if !listed.isFinished {
-		return run.resumeImport(ctx, func(refusal error) error {
-			return fmt.Errorf("the job of %s cannot be continued safely: %w. %s", listed.job.FormatStart(), refusal, NewJobAdvice)
-		})
+	explainRefusal := func(refusal error) error {
+		return fmt.Errorf("the job of %s cannot be continued safely: %w. Its stored keys remain. %s", listed.job.FormatStart(), refusal, NewJobAdvice)
+	}
+	switch {
+	case listed.IsAborted():
+		return explainRefusal(errors.New(`"import abort" or the recovery of a shard has ended it`))
+	case !listed.isFinished:
+		return run.resumeImport(ctx, explainRefusal)
+	case listed.JobShardCount < len(run.run.Shards):
+		// Only a shard that still has the run is sure to have had its keys.
+		return explainRefusal(fmt.Errorf("only %d of %d shards remember it, and the others may have lost its keys", listed.JobShardCount, len(run.run.Shards)))
 	}
 	if listed.ShardCount > 0 {
 		if _, err := run.cluster.SendRunAction(ctx, run.cluster.Client.FinishImportRun, run.run); err != nil {
@@ -45,7 +54,7 @@ func (run *Run) continueJob(ctx context.Context, listed listedJob) error {
 	if listed.Refusal != "" {
 		return listed.job.NewRepetitionError(time.Now(), "a restore has changed keys since")
 	}
-	return run.known.newRepetitionError(listed.job)
+	return run.known.newRepetitionError(listed.job, listed.job.IsStored)
 }
 
 // SelectJob follows the reading of the input, whose content digest identifies. If an earlier process had that input, this
@@ -59,16 +68,16 @@ func (run *Run) SelectJob(ctx context.Context, digest uint64, instant time.Time)
 	listed, exists := run.known.findJob(func(listed listedJob) bool { return listed.job.HasSameInput(read) })
 	switch isUnused := run.job.InputDigest == 0; {
 	case exists:
-		if isUnused {
-			run.abortImport(ctx)
-		}
-		// The checkpoint must not name the aborted run. A resumption saves it again.
+		// The checkpoint must never name the aborted run, so it goes first. A resumption saves it again.
 		if err := run.RemoveCheckpoint(); err != nil {
 			return err
 		}
+		if isUnused {
+			run.abortImport(ctx)
+		}
 		return run.continueJob(ctx, listed)
 	case !isUnused:
-		// The file has another content with the same size and time.
+		// The file has another content with the same source.
 		run.job, run.isResumed = Job{Command: run.job.Command, Source: run.job.Source, StartedAt: time.Now()}, false
 		if err := run.startImport(ctx); err != nil {
 			return err
@@ -95,12 +104,27 @@ func (run *Run) extendJob(ctx context.Context, job Job) error {
 }
 
 // checkOverlap follows an import that has skipped keys. A delayed request of a killed import may have stored their older values.
+// It needs all keys processed, because it offers "import finish".
 func (run *Run) checkOverlap(ctx context.Context) error {
 	list, err := run.cluster.listJobs(ctx, run.run.Shards)
 	own, _ := list.findID(run.run.ID)
-	for _, id := range own.OverlappingRuns {
+	ids := own.OverlappingRuns
+	if slices.Contains(ids, own.ID) {
+		ids = slices.DeleteFunc(ids, func(id string) bool { return id == own.ID })
+		for _, earlier := range list.jobs {
+			if earlier.ID < own.ID && earlier.StoredCount > 0 {
+				ids = append(ids, earlier.ID)
+			}
+		}
+	}
+	for _, id := range ids {
 		if earlier, _ := list.findID(id); !earlier.isFinished && !own.isFinished {
-			return fmt.Errorf(`the skipped keys may have the values of the earlier import %[1]s, which has stored keys meanwhile, and is not finished. `+
+			job := run.job
+			job.IsProcessed = true
+			if err := run.extendJob(ctx, job); err != nil {
+				return err
+			}
+			return fmt.Errorf(`the skipped keys may have the values of the earlier import %[1]s, which may have stored keys meanwhile, and is not finished. `+
 				`If that import should win, complete it and repeat this command, or accept the result with "shiftkv import finish %[2]s". `+
 				`Otherwise run "shiftkv import abort %[1]s". %[3]s`, id, own.ID, NewJobAdvice)
 		}

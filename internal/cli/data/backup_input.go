@@ -97,6 +97,14 @@ func (input backupInput) newJob(options ...any) (bulk.Job, error) {
 	return bulk.NewJob(source, append(options, "restore", input.prefix, input.time.getIdentity())...), err
 }
 
+// checkAge is bulk.Job.CheckAge if --time has an age.
+func (input backupInput) checkAge(job bulk.Job) error {
+	if !input.time.isAge() {
+		return nil
+	}
+	return job.CheckAge(time.Now())
+}
+
 // readJobInput returns a finished sorter with the input of job, and sets its InputDigest and Instant. The repetition of a
 // job reads an archive at the same point.
 func (input backupInput) readJobInput(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, job *bulk.Job) (*shardsort.Sorter, backup.Summary, error) {

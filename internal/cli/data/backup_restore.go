@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-press/shiftkv/internal/cli/archive"
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
@@ -24,9 +25,17 @@ func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFla
 	// A refusal for other data is no attempt of the command that adds --overwrite.
 	recorded := bulk.NewJob("restore", job.Command, job.Source, options.MayOverwrite)
 	isResumed := isDirectory(input.path) && last.Job.HasSameSource(job)
-	if isResumed {
-		job = last.Job
-	} else if err == nil && input.time.isAge() && !last.IsInProgress() {
+	switch {
+	case err != nil:
+	case isResumed:
+		if job = last.Job; !last.IsImported(job) {
+			err = input.checkAge(job)
+		}
+	case !input.time.isAge():
+	case last.IsInProgress():
+		err = fmt.Errorf("another restore keeps the cluster closed, so it cannot record from when the age in --time counts: give an absolute time. Counted from now, it is %s",
+			archive.FormatTime(input.instant))
+	default:
 		var record bulk.JobRecord
 		record, err = cluster.RecordJob(ctx, recorded)
 		job.StartedAt, isResumed = record.Job.StartedAt, record.IsResumed
@@ -87,13 +96,17 @@ func restorePrefix(ctx context.Context, command *cobra.Command, flags *importFla
 	}
 	job, _ = run.GetJob()
 	var totals backup.RestoreTotals
+	if err := input.checkAge(job); err != nil {
+		return fmt.Errorf("%w: %w", backup.ErrNothingRestored, run.Fail(ctx, &totals.ImportTotals, err))
+	}
 	sorter, summary, err := input.readJobInput(ctx, command, flags, cluster, &job)
 	if err == nil {
 		defer sorter.Close()
 		err = checkPrefixInput(command, summary, sorter, options)
 	}
 	switch {
-	case err != nil && mayRepetitionSucceed(ctx, err):
+	// An archive grows, so no failure to read one is final.
+	case err != nil && (mayRepetitionSucceed(ctx, err) || isDirectory(input.path)):
 		err = run.Fail(ctx, &totals.ImportTotals, err)
 	case err != nil:
 		err = errors.Join(err, run.Discard(ctx))

@@ -61,6 +61,9 @@ func (flags *bulkFlags) runWithCluster(command *cobra.Command, run func(context.
 	if cluster.Part, err = bulk.ParsePart(flags.part); err != nil {
 		return err
 	}
+	if command.Flags().Changed("job") && flags.jobName == "" {
+		return errors.New("--job is empty; give it a new name, or omit it to continue the earlier job")
+	}
 	if flags.parallelism < 0 {
 		return fmt.Errorf("--parallel is %d, and must be positive", flags.parallelism)
 	}

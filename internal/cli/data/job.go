@@ -4,16 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/archive"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 )
+
+// sampleSize is the number of bytes at each end of a file that identify it until it has been read.
+const sampleSize = 64 << 10
 
 func (flags *bulkFlags) addJobFlag(command *cobra.Command) {
 	command.Flags().StringVar(&flags.jobName, "job", "", "a new `NAME` makes this a new job; otherwise the same command continues the earlier one")
@@ -28,7 +32,8 @@ func describeSource(path string) (string, error) {
 	return describeFile(path), nil
 }
 
-// describeFile is describeSource for a path that is no archive.
+// describeFile is describeSource for a path that is no archive. It is equal for every copy of a file, and reads so little
+// that the job still starts at once.
 func describeFile(path string) string {
 	info, err := os.Stat(path)
 	if path == "-" {
@@ -37,7 +42,18 @@ func describeFile(path string) string {
 	if err != nil || !info.Mode().IsRegular() {
 		return ""
 	}
-	return fmt.Sprintf("%q of %d bytes at %d", filepath.Base(path), info.Size(), info.ModTime().UnixNano())
+	file := os.Stdin
+	if path != "-" {
+		if file, err = os.Open(path); err != nil {
+			return ""
+		}
+		defer func() { _ = file.Close() }() // It was only read.
+	}
+	digest := xxhash.New()
+	for _, offset := range []int64{0, max(0, info.Size()-sampleSize)} {
+		_, _ = io.Copy(digest, io.NewSectionReader(file, offset, sampleSize)) // The reading of the input reports an error.
+	}
+	return fmt.Sprintf("%d bytes with the sample %016x", info.Size(), digest.Sum64())
 }
 
 // mayRepetitionSucceed reports that the input may be valid, although err has ended its reading, as a full --temp-dir does.

@@ -1,6 +1,7 @@
 package data
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -14,8 +15,14 @@ import (
 
 // addPrefixFlags is for every command that changes the keys with a prefix. It must call checkPrefixFlag.
 func addPrefixFlags(command *cobra.Command, prefix *string, usage string) {
-	command.Flags().StringVar(prefix, "prefix", "", usage)
-	command.Flags().Bool("literal-prefix", false, "accept a --prefix that ends in a letter or digit, so that example.org also selects example.org.uk")
+	command.Flags().Func("prefix", usage, func(text string) error {
+		if command.Flags().Changed("prefix") {
+			return errors.New("the flag is repeated: run the command once for each prefix")
+		}
+		*prefix = text
+		return nil
+	})
+	command.Flags().Bool("literal-prefix", false, "accept a --prefix that ends in a letter or digit, so that example.org also selects example.org.uk, or that has * or commas")
 }
 
 // checkPrefixFlag keeps an unset shell variable from selecting all keys, and refuses a prefix that would select other keys
@@ -31,7 +38,7 @@ func checkPrefixFlag(command *cobra.Command, prefix string) error {
 	if effective := admin.GetEffectivePrefixes(adminapi.TokenSpecification{Prefix: prefix, IsPrefixLiteral: isLiteral})[0]; effective != prefix {
 		return fmt.Errorf("--prefix %q would also select keys such as %q: write %q, or add --literal-prefix", prefix, prefix+".uk/", effective)
 	}
-	return err
+	return cmp.Or(err, admin.CheckPrefixSyntax(prefix, isLiteral))
 }
 
 // timeFlag is the text of --time or --since. An age counts from the start of the job, so that a repetition selects the same time.

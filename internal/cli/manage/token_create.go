@@ -89,9 +89,8 @@ func setPrefixes(specification *adminapi.TokenSpecification, prefixes []string) 
 		if prefix == "" && len(prefixes) == 1 {
 			return errors.New("the prefix is empty, so the token would cover every key: omit --prefix for such a token")
 		}
-		if !specification.IsPrefixLiteral && (strings.ContainsAny(prefix, "*,") || prefix != strings.TrimSpace(prefix)) {
-			return fmt.Errorf("the prefix %.50q has a *, a comma or surrounding spaces, but is no pattern or list: "+
-				"give each prefix by itself, or add --literal-prefix if the keys have those characters", prefix)
+		if err := admin.CheckPrefixSyntax(prefix, specification.IsPrefixLiteral); err != nil {
+			return err
 		}
 	}
 	if len(prefixes) == 1 {

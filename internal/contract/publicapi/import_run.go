@@ -1,6 +1,7 @@
 package publicapi
 
 import (
+	"strings"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
@@ -52,7 +53,7 @@ type RunResponse struct {
 // OpenRunsResponse is the body of GET /v1/shards/runs, oldest first.
 type OpenRunsResponse struct {
 	Runs []OpenRun `json:"runs"`
-	// FinishedJobs has the token's runs with a job that some listed shard has finished. Those are not in Runs.
+	// FinishedJobs has the token's runs with a job that some listed shard has finished or aborted. Those are not in Runs.
 	FinishedJobs []OpenRun `json:"finished_jobs,omitempty"`
 	// RecordsJobs means that the cluster accepts the parameter "job", which needs wire.SafetyFormat.
 	RecordsJobs bool `json:"records_jobs,omitempty"`
@@ -74,9 +75,13 @@ type OpenRun struct {
 	JobShardCount int    `json:"job_shard_count,omitempty"`
 	// Fence is the least one that all of those shards accept.
 	Fence uint32 `json:"fence,omitempty"`
-	// OverlappingRuns names earlier runs of the same token that have stored keys since the start of this job.
+	// OverlappingRuns names earlier runs of the same token that have stored keys since the start of this job. ID
+	// stands for several that are not named.
 	OverlappingRuns []string `json:"overlapping_runs,omitempty"`
 }
+
+// IsAborted reports that some shard has aborted a run with a job.
+func (run OpenRun) IsAborted() bool { return strings.HasSuffix(run.Job, wire.AbortedJobSuffix) }
 
 // ResolveRepeatedKeys returns a copy of entries in which each has the last value of its key. A run stores a key
 // only once, and the entries may be divided between its requests.

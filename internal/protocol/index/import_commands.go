@@ -10,7 +10,7 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 	case command.Action == wire.ImportCancelAttempts:
 		return s.cancelAttempts(command.ID, command.PreviousIDs, token)
 	case command.Action == wire.ImportAbort:
-		return s.abortImport(command.ID, token)
+		return s.abortImport(command, token)
 	case command.Action == wire.ImportSuspend:
 		// It succeeds without the run too, because a shard that lacks it accepts no swap.
 		s.imports.RaiseMinFence(command.ID, command.Fence+1)
@@ -103,12 +103,13 @@ func (s *State) startImport(command *wire.ImportCommand, token wire.TokenTag) wi
 }
 
 // abortImport returns the start version and the counts of a run that was open.
-func (s *State) abortImport(id wire.WriteID, token wire.TokenTag) wire.Result {
-	if run, wasOpen := s.endImport(id); wasOpen {
+func (s *State) abortImport(command *wire.ImportCommand, token wire.TokenTag) wire.Result {
+	if run, wasOpen := s.endImport(command.ID); wasOpen {
+		s.imports.AddAbortedRun(run, command.Job)
 		return newRunResult(run, wire.StatusApplied)
 	}
 	// The start may still be on its way.
-	if result := s.applyCancel(&wire.Cancel{ID: id}, token); result.Status == wire.StatusFull {
+	if result := s.applyCancel(&wire.Cancel{ID: command.ID}, token); result.Status == wire.StatusFull {
 		return result
 	}
 	return wire.Result{}

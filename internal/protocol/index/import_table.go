@@ -86,7 +86,7 @@ func (t *ImportTable) FindRun(id wire.WriteID) (wire.ImportRun, wire.Status) {
 		return run, status
 	}
 	index := findRunIndex(t.header.FinishedRuns, id)
-	if index < 0 {
+	if index < 0 || strings.HasSuffix(t.header.FinishedRuns[index].Job, wire.AbortedJobSuffix) {
 		return wire.ImportRun{}, wire.StatusImportUnknown
 	}
 	run := t.header.FinishedRuns[index]
@@ -125,7 +125,7 @@ func (t *ImportTable) ListOpenRuns() (views []wire.ImportView) {
 	return views
 }
 
-// ListFinishedJobs returns each finished run that has a job, with the status of FindRun.
+// ListFinishedJobs returns each finished or aborted run that has a job, with the status of FindRun.
 func (t *ImportTable) ListFinishedJobs() (views []wire.ImportView) {
 	for _, run := range t.header.FinishedRuns {
 		if _, status := t.FindRun(run.ID); run.Job != "" {
@@ -156,9 +156,14 @@ func (t *ImportTable) RecordOverlap(id wire.WriteID) {
 		return
 	}
 	for _, later := range runs[index+1:] {
-		if later.Job != "" && later.Token == runs[index].Token && later.OverlappingRun != id {
-			t.updateOpenRun(later.ID, func(run *wire.ImportRun) { run.OverlappingRun = id })
+		if later.Job == "" || later.Token != runs[index].Token || later.OverlappingRun == id || later.OverlappingRun == later.ID {
+			continue
 		}
+		overlappingID := id
+		if _, status := t.FindRun(later.OverlappingRun); later.OverlappingRun != (wire.WriteID{}) && status != wire.StatusImportEnded {
+			overlappingID = later.ID
+		}
+		t.updateOpenRun(later.ID, func(run *wire.ImportRun) { run.OverlappingRun = overlappingID })
 	}
 }
 
@@ -234,6 +239,19 @@ func (t *ImportTable) AddFinishedRun(run wire.ImportRun) {
 		runs = slices.Delete(runs, displacedIndex, displacedIndex+1)
 	}
 	t.header.FinishedRuns = runs
+}
+
+// AddAbortedRun takes a result of RemoveRun, and keeps it as wire.AbortedJobSuffix describes. Without that record, a
+// repetition would be a new job, and a rollback would not see that the run has changed keys.
+func (t *ImportTable) AddAbortedRun(run wire.ImportRun, discardedJob string) {
+	if run.Job == "" || run.Job == discardedJob && run.Counts.StoredCount == 0 {
+		return
+	}
+	if run.Job == discardedJob {
+		run.Job = ""
+	}
+	run.Job += wire.AbortedJobSuffix
+	t.AddFinishedRun(run)
 }
 
 // SuspendRuns stops each open run until ResumeRun, so that no process continues across a restore unasked.

@@ -15,7 +15,7 @@ const (
 	ImportRenew
 	// ImportFinish is ImportRenew, and also ends the run.
 	ImportFinish
-	// ImportAbort ends the run, also before its start has arrived.
+	// ImportAbort ends the run, also before its start has arrived. See AbortedJobSuffix.
 	ImportAbort
 	// ImportRetainTombstones names no run. It makes the version counter a valid MaxVersion for later runs.
 	ImportRetainTombstones
@@ -24,6 +24,10 @@ const (
 	// ImportSuspend stops the swaps with Fence or a lower one, and leaves the run open.
 	ImportSuspend
 )
+
+// AbortedJobSuffix ends the Job of an aborted run in ImportTable.FinishedRuns, and sorts after every other extension. An
+// ImportAbort that has the run's Job discards that: only the suffix remains, and only if the run has stored keys.
+const AbortedJobSuffix = "~aborted"
 
 // ImportFence numbers the processes that use a run one after another, so that the delayed requests of one can be stopped.
 type ImportFence uint32
@@ -40,7 +44,7 @@ type ImportCommand struct {
 	MaxVersion Version
 	// AttemptDigest, unless zero, is equal in all attempts of a request that is its own run.
 	AttemptDigest uint64
-	// Job, unless empty, extends ImportRun.Job. It is for ImportStart, ImportResume and ImportRenew.
+	// Job, unless empty, extends ImportRun.Job. ImportAbort only compares it.
 	Job string `format:"8"`
 }
 
@@ -73,7 +77,7 @@ type ImportRun struct {
 	// Job is a client's record of the command that uses the run. It changes only by appending.
 	Job string `format:"8"`
 	// OverlappingRun, which only a run with a Job has, is the last run that has stored keys since this one started, among
-	// the earlier ones of the same token that are not transient.
+	// the earlier ones of the same token that are not transient. It is ID once two unfinished ones have.
 	OverlappingRun WriteID `format:"8"`
 }
 

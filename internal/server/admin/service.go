@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -63,6 +64,7 @@ func (s *Service) updateCatalog(ctx context.Context, actor wire.Token, plan func
 		if err == nil {
 			err = cmp.Or(checkSuccessionAllows(catalog.Succession, update), orderUpdate(ctx, catalog, &update))
 		}
+		endRelayoutJob(catalog, &update)
 		recordCount := len(update.PutNodes) + len(update.DeleteNodes) + len(update.PutTokens) + len(update.DeleteTokens) + len(update.Subjects)
 		if err != nil || update.Settings == nil && update.Restore == nil && update.Stops == nil && update.Succession == nil && recordCount == 0 {
 			return catalog.Version, err
@@ -75,6 +77,24 @@ func (s *Service) updateCatalog(ctx context.Context, actor wire.Token, plan func
 			return version, err
 		}
 		time.Sleep(rand.N(maxConflictDelay))
+	}
+}
+
+// endRelayoutJob makes the next offboarding start again if update adds a token or a node that can see the layout, because
+// nothing shows that once it has been removed. An update with RequiredTokens has no condition on the settings, and only
+// replaces a token, which changes the job that an offboarding computes.
+func endRelayoutJob(catalog api.Catalog, update *api.CatalogUpdate) {
+	if catalog.Settings.RelayoutJob == "" || len(update.RequiredTokens) > 0 {
+		return
+	}
+	seesLayout := func(token wire.Token) bool { return token.Roles&(wire.RoleAdmin|wire.RoleMetrics) != 0 }
+	isAdded := func(node wire.Node) bool {
+		_, exists := FindNode(catalog.Nodes, node.ID)
+		return !exists
+	}
+	if slices.ContainsFunc(update.PutTokens, seesLayout) || slices.ContainsFunc(update.PutNodes, isAdded) {
+		update.Settings = new(*cmp.Or(update.Settings, &catalog.Settings))
+		update.Settings.RelayoutJob = ""
 	}
 }
 

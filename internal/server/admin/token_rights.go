@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -31,6 +32,15 @@ func checkPrefixes(prefixes []string) error {
 	}
 	if len(prefixes) > maxPrefixCount || totalSize > maxTotalPrefixSize {
 		return fmt.Errorf("the token has %d prefixes of %d bytes in total, expected at most %d of %d bytes", len(prefixes), totalSize, maxPrefixCount, maxTotalPrefixSize)
+	}
+	return nil
+}
+
+// CheckPrefixSyntax refuses the value of a --prefix flag that looks like a pattern or a list, and so would select no key.
+func CheckPrefixSyntax(prefix string, isLiteral bool) error {
+	if !isLiteral && (strings.ContainsAny(prefix, "*,") || prefix != strings.TrimSpace(prefix)) {
+		return fmt.Errorf("the prefix %.50q has a *, a comma or surrounding spaces, but is no pattern or list: "+
+			"give each prefix by itself, or add --literal-prefix if the keys have those characters", prefix)
 	}
 	return nil
 }
