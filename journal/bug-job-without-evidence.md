@@ -24,6 +24,7 @@ A job is complete only if every shard remembers it, and nothing that the cluster
 | An age was not recorded in a closed cluster | It is refused, and the message has the absolute time. | `TestAgeIsRefusedWhileAnotherRestoreKeepsTheClusterClosed` |
 | A second undo recreated the first thief's value | A target that a revoked token wrote after `--since` is a `later_write`. | `TestUndoIsIncompleteIfItRecreatesTheValueOfARevokedToken` |
 | A live import replaced the mark of a killed one on a later job | A second unfinished run marks it as "several", and then every earlier one counts. | `TestLiveImportDoesNotHideAKilledOne` |
+| Only shard 1 had the start of an age, so its reset would lose that | Every shard has it. | `TestEveryShardRecordsTheStartOfAnAge` |
 | `--prefix` twice, or with `*`, selected too little. `--job ""` named no job. | They are refused, with the check of `token create`. | `TestSelectionThatWouldSkipKeysIsRefused` |
 
 A continued restore with an age now has the limit of 12 hours on every path. That was only read, and has no test.
@@ -34,6 +35,6 @@ The added `--overwrite` first started a new run in the phase "opening". That run
 
 ## Cost
 
-No field was added to a format, and a successful command sends no further request. More repetitions exit with 1 and need `--job`: after `import abort`, and after a later restore of any prefix. Aborted jobs share the 128 records.
+No field was added to a format, and only a command with an age commits more: twice in every shard instead of one. More repetitions exit with 1 and need `--job`: after `import abort`, and after a later restore of any prefix. Aborted jobs share the 128 records.
 An undo also exits with 2 if an honest token that has since been revoked or replaced wrote the restored state after `--since`. It still stores that state.
 A node of format 7 cannot record the added `--overwrite`.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
@@ -335,4 +336,16 @@ func TestFinishNoticesAMissingPartOfThePreviousRelease(t *testing.T) {
 		violation = fmt.Errorf("the import %s was finished without part 2/2", id)
 	}
 	knownbug.ExpectFailure(t, "bug-finish-misses-old-parts", violation)
+}
+
+func TestEveryShardRecordsTheStartOfAnAge(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 3)
+	sharding, err := cluster.client.GetSharding(t.Context())
+	requireNoError(t, err)
+	_, err = bulk.Cluster{Client: cluster.client, Sharding: sharding, RequestTimeout: testTimeout}.RecordJob(t.Context(), bulk.NewJob("archive", "undo"))
+	requireNoError(t, err)
+	if runs := cluster.listOpenImports(); len(runs) != 1 || runs[0].JobShardCount != sharding.ShardCount {
+		t.Errorf("got the runs %+v, expected one job in %d shards", runs, sharding.ShardCount)
+	}
 }

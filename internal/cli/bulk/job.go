@@ -207,8 +207,8 @@ func (cluster Cluster) NewRepetitionError(ctx context.Context, job Job) error {
 	return cmp.Or(err, list.newRepetitionError(job, true))
 }
 
-// JobRecord holds the Job of a command that stores its keys by other means. It is a run without keys, in one shard.
-// The zero value records nothing.
+// JobRecord holds the Job of a command that stores its keys by other means. It is a run without keys, in every shard, so
+// that the reset of one does not lose it. The zero value records nothing.
 type JobRecord struct {
 	Job Job
 	// IsResumed means that an earlier process has started the job, and IsComplete that it has called Finish.
@@ -221,7 +221,7 @@ type JobRecord struct {
 
 // RecordJob is for a command with an age. It finds the job with the command and the source of job, or else records job.
 func (cluster Cluster) RecordJob(ctx context.Context, job Job) (JobRecord, error) {
-	record, run := JobRecord{Job: job, cluster: cluster}, client.NewImportRun([]int{1})
+	record, run := JobRecord{Job: job, cluster: cluster}, client.NewImportRun(cluster.Sharding.ListShards())
 	list, err := cluster.listJobs(ctx, run.Shards)
 	if err != nil || !list.recordsJobs {
 		return record, err
@@ -254,8 +254,8 @@ func (record JobRecord) Discard(ctx context.Context) {
 func (cluster Cluster) DiscardJobRecord(ctx context.Context, job Job) {
 	ctx, cancel := context.WithTimeout(ctx, client.ImportCleanupTimeout)
 	defer cancel()
-	list, _ := cluster.listJobs(ctx, []int{1}) // After an error, the record expires.
+	list, _ := cluster.listJobs(ctx, cluster.Sharding.ListShards()) // After an error, the record expires.
 	if listed, exists := list.findJob(func(listed listedJob) bool { return listed.job.HasSameSource(job) }); exists && !listed.IsAborted() {
-		JobRecord{cluster: cluster, run: &client.ImportRun{ID: listed.ID, Shards: []int{1}, Job: listed.Job}}.Discard(ctx)
+		JobRecord{cluster: cluster, run: &client.ImportRun{ID: listed.ID, Shards: cluster.Sharding.ListShards(), Job: listed.Job}}.Discard(ctx)
 	}
 }
