@@ -115,7 +115,7 @@ func TestUndoKeepsEveryLaterWriteOfOthers(t *testing.T) {
 	undo := []string{"backup", "undo", directory, "--token-id", thief.id, "--since", since}
 	cluster.requireRun(1, "is ambiguous", append(undo, "--since", strings.TrimSuffix(since, "Z"))...)
 	cluster.requireRun(1, "HTTP 403", append(undo, archivist.fileFlag)...)
-	cluster.requireRun(0, `"key_counts":{"recreated":1,"restored":1}`, append(undo, "--dry-run", "--json", "--prefix", "racing ", archivist.fileFlag)...)
+	cluster.requireRun(0, `"key_counts":{"recreated":1,"restored":1}`, append(undo, "--dry-run", "--json", "--prefix", "racing ", "--literal-prefix", archivist.fileFlag)...)
 	requireValue(t, cluster.Nodes[0].URL, "racing put", "forged")
 	proxy := cluster.startInterceptingProxy(isImportRequest, func() { cluster.applyWrites(cluster.client, "racing put=correction", "racing delete") })
 	requireContains(t, cluster.requireRun(2, "may remain", append(undo, "--json", proxy)...),
