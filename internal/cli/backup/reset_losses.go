@@ -35,6 +35,17 @@ func PredictResetLosses(ctx context.Context, scanPage PageScanner, restore admin
 	return result, err
 }
 
+// PredictRemovalLosses returns the keys of shard whose committed state only lostNodes have. It omits the undecided
+// writes, whose values stay on the other nodes.
+func PredictRemovalLosses(ctx context.Context, scanPage PageScanner, shard wire.ShardID, lostNodes []wire.NodeID) (ResetLosses, error) {
+	scan := newSurvivorScan(int(shard), lostNodes)
+	scan.IsForReset = true
+	scanned, err := scanPage.scanShard(ctx, scan, func(adminapi.SurvivorPage) error { return nil })
+	return ResetLosses{Shard: int(shard), Losses: slices.DeleteFunc(scanned.losses, func(loss Loss) bool {
+		return loss.Cause != causeNoState && loss.Cause != causeNoCopy && loss.Cause != causeEarlierGroup
+	})}, err
+}
+
 // ListResetLosses returns the losses of a shard that is reset, and whose SalvageShard has returned salvage.
 func ListResetLosses(shard int, salvage publicapi.Salvage) ResetLosses {
 	total := adminapi.SurvivorPage{LostRanges: []publicapi.KeyRange{{}}}
@@ -73,12 +84,12 @@ func (list ResetLosses) IsWithin(other ResetLosses) bool {
 	return slices.Equal(union.mergeRanges(), other.mergeRanges())
 }
 
-// CheckAccepted refuses any loss unless acceptedCode identifies exactly these keys and this backup, so that nobody accepts an unknown loss.
-func (list ResetLosses) CheckAccepted(acceptedCode string) error {
+// CheckAccepted refuses any loss unless one of acceptedCodes identifies exactly these keys and this backup, so that nobody accepts an unknown loss.
+func (list ResetLosses) CheckAccepted(acceptedCodes ...string) error {
 	unreadable := list.omitEarlierGroup()
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %t %q", list.Shard, list.BackupVersion, len(unreadable.Losses) < len(list.Losses), unreadable.mergeRanges()))
 	code := fmt.Sprintf("%x", digest[:4])
-	if len(list.Losses) == 0 || acceptedCode == code {
+	if len(list.Losses) == 0 || slices.Contains(acceptedCodes, code) {
 		return nil
 	}
 	return fmt.Errorf("%sTo accept that these keys may be absent or stale, add --accept-stale-keys %s", formatLosses(list.Losses, list.UndecidedPath), code)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
+	"github.com/jorvik-press/shiftkv/internal/cli/connection"
 	"github.com/jorvik-press/shiftkv/internal/cli/signing"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -82,11 +83,9 @@ have an undecided write, and the exit code is then 2. Its restore needs --accept
 
 func (s *session) salvageBackup(ctx context.Context, path string, survivorIDs []wire.NodeID, survivors backup.Survivors) (_ backup.Summary, err error) {
 	// The proof of access and the cached states are those of one node.
-	pinned, err := callAdmin(ctx, s, func(admin *adminapi.Client, _ context.Context) (*adminapi.Client, error) { return admin, nil })
-	if err != nil {
+	if s.settings, err = s.pinAdminNode(ctx); err != nil {
 		return backup.Summary{}, err
 	}
-	s.settings = s.settings.WithAdminClient(pinned)
 	genesis, err := s.fetchGenesis(ctx)
 	if err == nil {
 		err = checkSalvageRoster(config.GetLatestRoster(genesis), survivorIDs, survivors.LostNodes)
@@ -104,13 +103,21 @@ func (s *session) salvageBackup(ctx context.Context, path string, survivorIDs []
 	survivors.Predecessors = node.Predecessors
 	var completedCount atomic.Int64
 	survivors.Sharding = client.Sharding{ClusterID: hex.EncodeToString(genesis.ClusterID[:]), ShardCount: genesis.ShardCount}
-	survivors.ScanPage = func(ctx context.Context, scan adminapi.SurvivorScan) (adminapi.SurvivorPage, error) {
-		return callAdmin(ctx, s, func(admin *adminapi.Client, ctx context.Context) (adminapi.SurvivorPage, error) {
-			return admin.ScanSurvivors(ctx, scan)
-		})
-	}
+	survivors.ScanPage = s.scanSurvivors
 	survivors.OnShardScanned = func() { s.reportf("Read %d of %d shards.", completedCount.Add(1), genesis.ShardCount) }
 	return backup.CreateFromSurvivors(ctx, survivors, path)
+}
+
+// pinAdminNode returns settings that send every request to one node that answers now.
+func (s *session) pinAdminNode(ctx context.Context) (connection.Settings, error) {
+	pinned, err := callAdmin(ctx, s, func(admin *adminapi.Client, _ context.Context) (*adminapi.Client, error) { return admin, nil })
+	return s.settings.WithAdminClient(pinned), err
+}
+
+func (s *session) scanSurvivors(ctx context.Context, scan adminapi.SurvivorScan) (adminapi.SurvivorPage, error) {
+	return callAdmin(ctx, s, func(admin *adminapi.Client, ctx context.Context) (adminapi.SurvivorPage, error) {
+		return admin.ScanSurvivors(ctx, scan)
+	})
 }
 
 // checkSalvageRoster requires that survivorIDs and lostIDs partition roster, whose nodes are the only ones that a scan asks.

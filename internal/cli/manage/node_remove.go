@@ -35,6 +35,7 @@ undo it with --cancel.`,
 	isCancel := command.Flags().Bool("cancel", false, "return draining nodes to service")
 	lostShards := command.Flags().UintSlice("lost-shard", nil, "do not wait for these data `SHARDS` if they are unavailable, or for their copies if all draining nodes are down; restore them from a backup afterwards")
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that --lost-shard may lose the writes since the last backup")
+	acceptedCodes := command.Flags().StringSlice("accept-stale-keys", nil, "with --lost-shard, accept the lists of keys that the command has printed with these `CODES`")
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
 		ids, err := adminapi.ParseNodeIDs(arguments)
 		if err != nil {
@@ -46,7 +47,7 @@ undo it with --cancel.`,
 			}
 			s.lostShards = append(s.lostShards, wire.ShardID(shard))
 		}
-		if !*isCancel {
+		if s.acceptedLossCodes = *acceptedCodes; !*isCancel {
 			return s.removeNodes(ctx, ids)
 		}
 		if _, err := sendAction(ctx, s, adminapi.UndrainNodes, adminapi.NodeSelection{IDs: ids}); err != nil {
@@ -66,6 +67,9 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 		return err
 	}
 	selection := adminapi.NodeSelection{IDs: ids, LostShards: s.lostShards}
+	if err := s.checkRemovalLosses(ctx, selection); err != nil {
+		return err
+	}
 	settings, err := s.startDrain(ctx, selection)
 	if err != nil {
 		return err
@@ -79,7 +83,7 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 			err = sendRemoval(ctx, selection)
 		}
 		if err == nil {
-			s.reportf("Removed nodes %s. Stop them, and delete their keys and data.", adminapi.FormatNodeIDs(ids))
+			s.reportf("Removed nodes %s. Stop them, and delete their keys and data%s.", adminapi.FormatNodeIDs(ids), s.describeDeletionTime())
 			return nil
 		}
 		if round == maxDrainRounds || !errors.Is(err, adminapi.ErrRefused) {
@@ -89,13 +93,20 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 	}
 }
 
+func (s *session) describeDeletionTime() string {
+	if len(s.lostShards) > 0 {
+		return " only after the restore of the lost shards"
+	}
+	return ""
+}
+
 // omitRemovedNodes returns ids without the nodes that an earlier run has removed.
 func (s *session) omitRemovedNodes(ctx context.Context, ids []wire.NodeID) ([]wire.NodeID, error) {
 	roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
 	return slices.DeleteFunc(slices.Clone(ids), func(id wire.NodeID) bool {
 		isRemoved := id < roster.NextNodeID && checkNodesExist(roster, []wire.NodeID{id}) != nil
 		if isRemoved {
-			s.reportf("Node %d is already removed. Stop it, and delete its key and data.", id)
+			s.reportf("Node %d is already removed. Stop it, and delete its key and data%s.", id, s.describeDeletionTime())
 		}
 		return isRemoved
 	}), err

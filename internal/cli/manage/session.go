@@ -30,6 +30,8 @@ type session struct {
 	output, progress io.Writer
 	// lostShards are the shards that "node remove" does not wait for while they are unavailable.
 	lostShards []wire.ShardID
+	// acceptedLossCodes identify the keys of lostShards that the removal may lose.
+	acceptedLossCodes []string
 }
 
 type runFunc func(ctx context.Context, s *session, arguments []string) error
