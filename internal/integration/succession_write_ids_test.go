@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/tokenfile"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -107,4 +109,18 @@ func TestTokensOfAnIncompleteRetirementOpenNoSuccessor(t *testing.T) {
 	old.runDataCommand("token export " + path)
 	successor.runCommand("token import " + path)
 	successor.requireWriteStatus(successor.token, http.StatusOK)
+}
+
+func TestReturnedPredecessorFailsNoWriteThatTheSuccessorHasSaved(t *testing.T) {
+	t.Parallel()
+	old := startCluster(t, 1)
+	successor := old.startRestoredCluster()
+	successor.runCommand("cluster succeed --predecessor unreachable " + old.getClusterID())
+	writeID := client.NewWriteID()
+	successor.requireWriteOutcome(client.OutcomeSaved, client.WithWriteID(writeID))
+	var violation error
+	if result, _ := old.newClientAt(old.token, 0).Resolve(t.Context(), "key", writeID); result.Outcome == client.OutcomeFailed {
+		violation = errors.New("the returned predecessor resolves a saved write as failed")
+	}
+	knownbug.ExpectFailure(t, "bug-returned-predecessor-serves", violation)
 }
