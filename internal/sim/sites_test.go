@@ -27,6 +27,10 @@ func (r *readRun) getMajorityRoundTrip(via wire.NodeID, key history.KeyIndex) ti
 		}
 	}
 	slices.Sort(distances)
+	// A read takes several round trips within a site, so with a majority there, it only has to be faster than one to another site.
+	if distances[len(members)/2] == 0 {
+		return continentalRoundTrips[0] * 10 / 13
+	}
 	// Every message also takes the time of one within a site.
 	return distances[len(members)/2] + time.Millisecond
 }

@@ -86,15 +86,21 @@ func (w *lossWitness) recordReply(member int) {
 // lossReports holds the last wire.RaftMessage.LossyMembers that a leader has received from each member.
 type lossReports [][]uint8
 
-// isProbed ignores the members that are set in hasRestarted, which explains their losses.
+// isProbed ignores the members that are set in hasRestarted, which explains their losses. It also ignores the report of the
+// member that most others report, because a member with a bad link reports everyone.
 func (r lossReports) isProbed(hasRestarted []bool) bool {
-	probedCount := 0
+	witnessCounts := make([]int, len(r))
 	for member := range r {
-		witnessCount := 0
 		for _, lossyMembers := range r {
 			if slices.Contains(lossyMembers, uint8(member)) {
-				witnessCount++
+				witnessCounts[member]++
 			}
+		}
+	}
+	probedCount := 0
+	for member, witnessCount := range witnessCounts {
+		if witnessCount == minWitnessCount && slices.Contains(r[slices.Index(witnessCounts, slices.Max(witnessCounts))], uint8(member)) {
+			witnessCount--
 		}
 		if witnessCount >= minWitnessCount && !hasRestarted[member] {
 			probedCount++
