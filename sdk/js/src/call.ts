@@ -11,7 +11,7 @@ import { getReplyError, isRejection, isShardFull, type Reply } from "./reply.js"
 import type { Request, Transport } from "./transport.js";
 import type { CallOptions } from "./types.js";
 
-const DEFAULT_TIMEOUT_MS = { read: 5000, write: 15_000 };
+export const DEFAULT_TIMEOUT_MS = { read: 5000, write: 15_000 };
 /**
  * How long an attempt may outlive its call. An abort closes an HTTP/1.1 connection, so a slow node gets time to
  * reply. An unresponsive node must not occupy the browser's six connections to it, or keep a Node.js process running.

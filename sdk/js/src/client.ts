@@ -1,5 +1,5 @@
 import { readKeys } from "./batch.js";
-import { Call } from "./call.js";
+import { Call, DEFAULT_TIMEOUT_MS } from "./call.js";
 import { encodeKey, formatKeyTarget, formatVersion } from "./encoding.js";
 import { awaitRead } from "./read.js";
 import { Refresher } from "./refresh.js";
@@ -69,15 +69,21 @@ export class Client {
     return new Watch(this.transport, keys, options);
   }
 
-  /** Like `get`, but transfers no value if `knownVersion` is current. */
+  /** Like `get`, but transfers no value if `knownVersion` is current. A changed value takes a second request. */
   async getIfChanged(
     key: Key,
     knownVersion: bigint,
     options: CallOptions = {},
   ): Promise<Item | "not-modified" | undefined> {
-    // If-None-Match would cost a CORS preflight, and Varnish refuses a 304 for a request without that header.
-    const knownVersions = [BigInt(formatVersion(knownVersion))];
-    return (await readKeys(this.transport, [key], { ...options, knownVersions }))[0];
+    // If-None-Match would cost a CORS preflight, Varnish refuses a 304 without that header, and a batch escapes the value.
+    const expectedVersion = BigInt(formatVersion(knownVersion));
+    const { timeoutMs = DEFAULT_TIMEOUT_MS.read } = options;
+    const deadline = performance.now() + timeoutMs;
+    const metadata = await this.head(key, options);
+    if (!metadata || metadata.version === expectedVersion) {
+      return metadata && "not-modified";
+    }
+    return this.get(key, { ...options, timeoutMs: Math.max(deadline - performance.now(), 1) });
   }
 
   /** Like `get`, but does not transfer the value. */

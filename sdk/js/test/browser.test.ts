@@ -57,9 +57,7 @@ function defineBrowserTests(browserName: BrowserName): void {
         "Shiftkv-Cluster-Id": "0".repeat(32),
         "Shiftkv-Request-Id": new URL(request.url!, "http://node.test").searchParams.get("request_id") ?? "",
       };
-      const body = request.url!.startsWith("/v1/batch")
-        ? '{"results":[{"key":"key","status":304,"version":"9"}]}'
-        : "v";
+      const body = "v";
       response
         .writeHead(200, {
           ...headers,
@@ -76,7 +74,7 @@ function defineBrowserTests(browserName: BrowserName): void {
       return (await client.get("key"))!.version < (await client.get("key"))!.version;
     }, node.url);
     assert.ok(isNewer, "the second read came from the cache");
-    assert.deepEqual(new Set(methods), new Set(["GET"]));
+    assert.deepEqual(new Set(methods), new Set(["HEAD", "GET"]));
   });
 
   const getConfig = () => ({ endpoints: cluster.endpoints, token: cluster.token });

@@ -280,11 +280,24 @@ test("an unanswered read through one URL makes at least 12 attempts within 2 s",
   assert.ok(requests.length >= 12, `${requests.length} attempts`);
 });
 
-test("getIfChanged needs no 304, which a proxy may refuse for a request without If-None-Match", async (t) => {
-  const { client, runUntilSettled } = createFakeNetwork(t, ({ url }) =>
-    url.searchParams.get("if_none_match") === "7"
-      ? Response.json({ results: [{ key: "key", status: 304, version: "7" }] })
+test("getIfChanged needs no 304, which a proxy may refuse, and transfers only a changed value, unescaped", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ url, method }) =>
+    url.pathname === "/v1/kv" && !url.searchParams.has("known_version")
+      ? createValueResponse(method === "HEAD" ? "" : "v", "7", { "Shiftkv-Size": "1" })
       : new Response("proxy", { status: 503 }),
   );
+  const countDownloads = () => requests.filter(({ method }) => method === "GET").length;
   assert.equal(await runUntilSettled(client.getIfChanged("key", 7n)), "not-modified");
+  assert.equal(countDownloads(), 0);
+  assert.deepEqual(await runUntilSettled(client.getIfChanged("key", 6n)), { value: Uint8Array.of(118), version: 7n });
+  assert.equal(countDownloads(), 1);
+});
+
+test("both requests of getIfChanged share timeoutMs", async (t) => {
+  const { client, runUntilSettled } = createFakeNetwork(t, ({ method }) =>
+    method === "HEAD" ? sleepFor(600).then(() => createValueResponse("")) : undefined,
+  );
+  const startedAt = Date.now();
+  await assert.rejects(runUntilSettled(client.getIfChanged("key", 6n, { timeoutMs: 1000 })), { code: "timeout" });
+  assert.equal(Date.now() - startedAt, 1000);
 });
