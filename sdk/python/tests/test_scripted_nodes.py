@@ -1,5 +1,6 @@
 """Moves, large transfers and the thread limit, with scripted nodes."""
 
+import itertools
 import json
 import queue
 import tempfile
@@ -130,9 +131,36 @@ class ScriptedNodeTest(unittest.TestCase):
         self.assertEqual(client.put("key", bytes(LARGE_SIZE)), 7)
         self.assertEqual(bodies[-1], bytes(LARGE_SIZE))
 
+    def test_only_url_gets_another_attempt_while_an_overdue_upload_continues(self) -> None:
+        self.enterContext(mock.patch("shiftkv._attempt.SOCKET_TIMEOUT_SECONDS", 0.5))
+        self.enterContext(mock.patch("shiftkv._failover.ASSUMED_UPLOAD_BYTES_PER_SECOND", 1 << 30))
+        for size, answered_index in ((LARGE_SIZE, 1), (64_000, 0)):
+            with self.subTest(size=size):
+                self.check_overdue_upload(size, answered_index)
+
+    def check_overdue_upload(self, size: int, answered_index: int) -> None:
+        """Only the attempt at `answered_index` gets a response, once the second attempt has arrived."""
+        indexes, repeated, finished = itertools.count(), threading.Event(), threading.Event()
+        self.addCleanup(finished.set)
+
+        def respond_once(exchange: Exchange) -> Response | None:
+            if (index := next(indexes)) == 1:
+                repeated.set()
+            (repeated if index == answered_index else finished).wait(TIMEOUT_SECONDS)
+            return PREDECESSOR(exchange) if index == answered_index else None
+
+        client = create_client([self.start_node(respond_once)], write_timeout=15)
+        self.assertEqual(client.put("key", bytes(size)), 7)
+
+    def test_progress_of_a_medium_download_is_tracked(self) -> None:
+        url = self.start_node(lambda _: Response(200, {"Shiftkv-Size": "64000"}, bytes(64_000)))
+        attempt = Attempt(create_client([url])._binding.cluster.endpoints[0], OLD_ID, None)
+        attempt.fetch_reply(Request("GET", "/"))
+        self.assertEqual(attempt.transfer.transferred_size, 64_000)
+
 
 class TransferScheduleTest(unittest.TestCase):
-    def run_read(self, get_rate: Callable[[int, int], float]) -> tuple[int, bool]:
+    def run_read(self, get_rate: Callable[[int, int], float], size: int = LARGE_SIZE) -> tuple[int, bool]:
         """Return the number of attempts of a read in virtual time, and whether a download has ended.
 
         `get_rate` takes the index of a download and the number of running ones, and returns bytes a second.
@@ -150,7 +178,7 @@ class TransferScheduleTest(unittest.TestCase):
 
         def start_download() -> None:
             attempts.append(list(call._pending_attempts.values())[-1])
-            attempts[-1].transfer = Transfer(LARGE_SIZE, is_upload=False)
+            attempts[-1].transfer = Transfer(size, is_upload=False)
 
         call = Call(create_client([f"http://127.0.0.1:1/{index}" for index in range(9)])._binding, Request("GET", "/"))
         call._replies = mock.Mock(get=advance_time)
@@ -162,8 +190,25 @@ class TransferScheduleTest(unittest.TestCase):
             call.wait_for_result(lambda _: None, 5)
         return len(attempts), isinstance(raised.exception, EOFError)
 
-    def test_download_on_a_slow_link_gets_no_hedge(self) -> None:
-        self.assertEqual(self.run_read(lambda _, running_count: 300_000 / running_count), (1, True))
+    def test_download_on_a_slow_link_gets_only_two_comparisons(self) -> None:
+        self.assertEqual(self.run_read(lambda _, running_count: 300_000 / running_count), (3, True))
+
+    def test_download_that_is_about_to_end_gets_no_hedge(self) -> None:
+        self.assertEqual(self.run_read(lambda *_: 1_200_000), (1, True))
+
+    def test_read_ends_in_two_seconds_although_slow_nodes_would_meet_its_timeout(self) -> None:
+        for slow_count in (1, 2):
+            rates = [56_000] * slow_count + [10_000_000] * 9
+            sample_times = []
+
+            def get_rate(index: int, _: int, rates: list[int] = rates, times: list[float] = sample_times) -> float:
+                times.append(time.monotonic())
+                return rates[index]
+
+            self.assertEqual(self.run_read(get_rate, size=200_000), (slow_count + 1, True))
+            self.assertLess(sample_times[-1], 2)
 
     def test_download_from_a_slow_node_gets_a_hedge(self) -> None:
-        self.assertEqual(self.run_read(lambda index, _: 400_000 if index else 50_000), (2, True))
+        self.assertEqual(self.run_read(lambda index, _: 2_000_000 if index else 50_000), (2, True))
+        # The first hedge would also need over 2 s, so the second comparison follows.
+        self.assertEqual(self.run_read(lambda index, _: 400_000 if index else 50_000), (3, True))

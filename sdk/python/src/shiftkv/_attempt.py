@@ -15,14 +15,14 @@ from typing import Any
 
 from ._cluster import Endpoint
 from ._errors import ShiftKVError
-from ._transfer import LARGE_BODY_SIZE, PIECE_SIZE, Transfer
+from ._transfer import LARGE_BODY_SIZE, PIECE_SIZE, TRACKED_DOWNLOAD_SIZE, Transfer
 
 MAX_VALUE_SIZE = 1 << 20
 PROBLEM_TYPE_PREFIX = "urn:shiftkv:problem:"
 # Frees a silent node for another attempt, which a small cluster needs after lost replies.
 SOCKET_TIMEOUT_SECONDS = 5.0
-# The response to a large upload has the further time in which buffers pass the body on at this rate.
-MIN_UPLOAD_BYTES_PER_SECOND = 1 << 16
+# The response to an upload has the further time in which buffers pass the body on at this rate.
+MIN_UPLOAD_BYTES_PER_SECOND = 1 << 12
 MAX_RETRY_AFTER_SECONDS = 10
 NETWORK_ERRORS = (OSError, ValueError, http.client.HTTPException)
 
@@ -63,6 +63,7 @@ class Attempt:
         self, endpoint: Endpoint, cluster_id: str, tls_context: ssl.SSLContext | None, deadline: float = math.inf
     ) -> None:
         self.transfer: Transfer | None = None
+        self.started_at = time.monotonic()
         self.endpoint = endpoint
         self.cluster_id = cluster_id
         self._tls_context = tls_context
@@ -93,6 +94,10 @@ class Attempt:
                     self._cancellation_socket.shutdown(socket.SHUT_RDWR)
                 self._cancellation_socket = None
 
+    def is_overdue(self, now: float) -> bool:
+        """Report whether the attempt has made no visible progress for SOCKET_TIMEOUT_SECONDS."""
+        return now - (self.transfer.progressed_at if self.transfer else self.started_at) > SOCKET_TIMEOUT_SECONDS
+
     def _describe_network_error(self, error: Exception) -> ShiftKVError:
         return ShiftKVError("network-error", f"{self.endpoint.host}:{self.endpoint.port}: {error!r}")
 
@@ -120,6 +125,8 @@ class Attempt:
         body: bytes | Iterator[bytes] | None = request.body
         if request.body is not None:
             headers["Shiftkv-Size"] = headers["Content-Length"] = str(len(request.body))
+            upload_seconds = len(request.body) / MIN_UPLOAD_BYTES_PER_SECOND
+            connection.sock.settimeout(self._limit_timeout(SOCKET_TIMEOUT_SECONDS + upload_seconds))
             if len(request.body) > LARGE_BODY_SIZE:
                 body = self._generate_pieces(connection.sock, request.body)
         # A node may refuse a request and close the connection before it has read the body.
@@ -134,15 +141,12 @@ class Attempt:
         for offset in range(0, len(body), PIECE_SIZE):
             yield body[offset : offset + PIECE_SIZE]
             transfer.record_piece(PIECE_SIZE)
-        connected_socket.settimeout(
-            self._limit_timeout(SOCKET_TIMEOUT_SECONDS + len(body) / MIN_UPLOAD_BYTES_PER_SECOND)
-        )
 
     def _exchange_messages(self, connection: http.client.HTTPConnection, request: Request) -> Reply:
         self._send_request(connection, request)
         with connection.getresponse() as response:
             transfer = Transfer(parse_integer(response.headers.get("Shiftkv-Size", "")), is_upload=False)
-            if transfer.size > LARGE_BODY_SIZE:
+            if transfer.size > TRACKED_DOWNLOAD_SIZE:
                 self.transfer = transfer
             body = bytearray()
             while len(body) <= MAX_VALUE_SIZE and (piece := response.read1(PIECE_SIZE)):

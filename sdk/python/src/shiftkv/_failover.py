@@ -14,7 +14,7 @@ from ._attempt import Attempt, Reply, Request
 from ._binding import Binding, Cluster
 from ._cluster import Endpoint
 from ._errors import ShiftKVError
-from ._transfer import LARGE_BODY_SIZE, MAX_STALL_SECONDS
+from ._transfer import LARGE_BODY_SIZE, MAX_STALL_SECONDS, Transfer
 
 # A call reaches a dozen nodes within 2 s. Failures do not shorten an interval, so they cannot multiply the load.
 FAST_ATTEMPT_COUNT = 12
@@ -25,12 +25,15 @@ SLOW_INTERVAL_SECONDS = 1.0
 ASSUMED_UPLOAD_BYTES_PER_SECOND = 1 << 18
 # The duration after which the rates of two downloads are comparable.
 COMPARISON_SECONDS = 0.3
+# Only another download tells a slow node from a slow link. The second hedge covers a slow or blocked first one.
+MAX_COMPARISON_COUNT = 2
+COMPARISON_INTERVAL_SECONDS = 0.5
 
 Result = TypeVar("Result")
 
 
 class Call:
-    """Sends one request to nodes in random order, with at most one pending attempt for each."""
+    """Sends one request to nodes in random order, with at most one attempt for each that is not overdue."""
 
     def __init__(self, binding: Binding, request: Request) -> None:
         self._binding = binding
@@ -38,10 +41,11 @@ class Call:
         self._request = request
         self._idle_endpoints = deque[Endpoint]()
         self._pending_attempts: dict[Endpoint, Attempt] = {}
-        self._replies: queue.SimpleQueue[tuple[Endpoint, Reply]] = queue.SimpleQueue()
+        self._overdue_attempts: set[Attempt] = set()
+        self._replies: queue.SimpleQueue[tuple[Attempt, Reply]] = queue.SimpleQueue()
         self._retry_times: dict[Endpoint, float] = {}
         self._cluster_retry_time = 0.0
-        self._attempt_count = 0
+        self._attempt_count = self._comparison_count = 0
         self._probed_endpoint: Endpoint | None = None
         self._last_attempt_time = self._deadline = float("-inf")
 
@@ -52,30 +56,41 @@ class Call:
         try:
             while (now := time.monotonic()) < deadline:
                 self._cancel_slower_downloads(now)
+                self._release_overdue_endpoints(now)
                 if self._replies.empty() and now >= self._get_next_attempt_time(now):
                     self._start_attempt(now)
                 wake_time = now + FAST_INTERVAL_SECONDS
                 if (next_attempt_time := self._get_next_attempt_time(now)) > now:
                     wake_time = min(wake_time, next_attempt_time)
                 try:
-                    endpoint, reply = self._replies.get(timeout=min(wake_time, deadline) - now)
+                    attempt, reply = self._replies.get(timeout=min(wake_time, deadline) - now)
                 except queue.Empty:
                     continue
                 if (result := decode_reply(reply)) is not None:
                     return result
                 if rejection := reply.get_rejection():
                     raise rejection
-                self._record_failure(endpoint, reply)
+                self._record_failure(attempt, reply)
                 last_error = reply.error or ShiftKVError("unexpected-response", "the response has no valid result")
         finally:
-            for attempt in self._pending_attempts.values():
+            for attempt in self._list_attempts():
                 attempt.cancel()
         message = f"no result from {self._attempt_count} attempts in {timeout_seconds:.3g} s"
         raise ShiftKVError("timeout", f"{message}; the last error was {last_error}" if last_error else message)
 
+    def _list_attempts(self) -> list[Attempt]:
+        return [*self._pending_attempts.values(), *self._overdue_attempts]
+
+    def _list_downloads(self) -> list[Transfer]:
+        transfers = (attempt.transfer for attempt in self._pending_attempts.values())
+        return [transfer for transfer in transfers if transfer and not transfer.is_upload]
+
     def _get_next_attempt_time(self, now: float) -> float:
         """A transfer that will end in time postpones the next attempt, because the slow link may be the caller's."""
-        transfers = [attempt.transfer for attempt in self._pending_attempts.values() if attempt.transfer]
+        end_time = min((download.estimate_end(now) for download in self._list_downloads()), default=now)
+        if self._comparison_count < MAX_COMPARISON_COUNT and end_time > now + COMPARISON_INTERVAL_SECONDS:
+            return max(self._last_attempt_time + COMPARISON_INTERVAL_SECONDS, self._cluster_retry_time)
+        transfers = [attempt.transfer for attempt in self._list_attempts() if attempt.transfer]
         is_large_upload = len(self._request.body or b"") > LARGE_BODY_SIZE
         is_slow = is_large_upload or transfers or self._attempt_count >= FAST_ATTEMPT_COUNT
         times = [self._last_attempt_time + (SLOW_INTERVAL_SECONDS if is_slow else FAST_INTERVAL_SECONDS)]
@@ -99,6 +114,18 @@ class Call:
             if end_time > min(end_times.values()):
                 attempt.cancel()
 
+    def _release_overdue_endpoints(self, now: float) -> None:
+        """An overdue upload may be lost or still in buffers, so it continues while its URL gets another attempt."""
+        for attempt in list(self._pending_attempts.values()):
+            if self._request.body and attempt.is_overdue(now):
+                self._overdue_attempts.add(attempt)
+                self._release_endpoint(attempt.endpoint)
+
+    def _release_endpoint(self, endpoint: Endpoint) -> None:
+        del self._pending_attempts[endpoint]
+        if self._cluster and endpoint in self._cluster.endpoints:
+            self._idle_endpoints.append(endpoint)
+
     def _start_attempt(self, now: float) -> None:
         """Do nothing if every node has a pending attempt or is within its Retry-After."""
         cluster = self._binding.cluster
@@ -120,13 +147,15 @@ class Call:
         if self._attempt_count > 0 and request.method == "GET":
             attempt_kind = "hedge" if self._pending_attempts else "retry"
             request = dataclasses.replace(request, headers={**request.headers, "Shiftkv-Attempt": attempt_kind})
+        if self._list_downloads():
+            self._comparison_count += 1
         self._idle_endpoints.remove(endpoint)
         attempt = self._pending_attempts[endpoint] = Attempt(endpoint, cluster.id, cluster.tls_context, self._deadline)
         self._attempt_count += 1
         self._last_attempt_time = now
 
         def run_attempt() -> None:
-            self._replies.put((endpoint, self._binding.fetch_reply(attempt, request)))
+            self._replies.put((attempt, self._binding.fetch_reply(attempt, request)))
 
         try:
             threading.Thread(target=run_attempt, daemon=True).start()
@@ -135,14 +164,16 @@ class Call:
             if len(self._pending_attempts) == 1:
                 run_attempt()
             else:
-                self._replies.put((endpoint, Reply(error=ShiftKVError("network-error", f"no thread: {error}"))))
+                self._replies.put((attempt, Reply(error=ShiftKVError("network-error", f"no thread: {error}"))))
 
-    def _record_failure(self, endpoint: Endpoint, reply: Reply) -> None:
-        del self._pending_attempts[endpoint]
+    def _record_failure(self, attempt: Attempt, reply: Reply) -> None:
+        endpoint = attempt.endpoint
+        if attempt in self._overdue_attempts:
+            self._overdue_attempts.remove(attempt)
+        else:
+            self._release_endpoint(endpoint)
         if self._attempt_count == 1 and endpoint == self._probed_endpoint:
             self._last_attempt_time = float("-inf")
-        if self._cluster and endpoint in self._cluster.endpoints:
-            self._idle_endpoints.append(endpoint)
         self._retry_times[endpoint] = time.monotonic() + reply.retry_after_seconds
         if reply.is_cluster_overloaded:
             self._cluster_retry_time = max(self._cluster_retry_time, self._retry_times[endpoint])

@@ -4,6 +4,8 @@ import math
 import time
 
 LARGE_BODY_SIZE = 1 << 16
+# A download above this size has a Transfer, because its copies can fill a slow link.
+TRACKED_DOWNLOAD_SIZE = 1 << 13
 PIECE_SIZE = 1 << 14
 MAX_STALL_SECONDS = 1.0
 
