@@ -149,7 +149,9 @@ publish_manifest() {
 	local key=newsrooms/$1/manifests/$2 signature
 	get_public_key "$3" >/dev/null
 	# The signature covers the key, so that a valid manifest cannot be copied to another article.
-	iconv -f UTF-8 -t UTF-8 <"$4" >"$work_directory/payload" || exit_with_error "$4 must be UTF-8"
+	cat <"$4" >"$work_directory/payload"
+	# The output is UTF-16, because iconv would accept code points above U+10FFFF for UTF-8, which jq then replaces.
+	iconv -f UTF-8 -t UTF-16 <"$work_directory/payload" >/dev/null || exit_with_error "$4 must be UTF-8"
 	# The payload stays text, because jq rounds large numbers. Only jq would escape U+007F in the signed message.
 	jq -ej --null-input --arg key "$key" --arg pattern "$JSON_PATTERN" --rawfile text "$work_directory/payload" '
 		$text | ltrimstr("\ufeff") | select(test($pattern) and (fromjson | true))

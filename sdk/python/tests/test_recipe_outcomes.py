@@ -99,6 +99,13 @@ class OutcomeChecks:
         delayed_write.forward_request()
         self.assertEqual(self.get_payloads(), {"a": '"original"'})
 
+    def test_delayed_first_publication_keeps_a_retraction(self) -> None:
+        delayed_write = self.capture_write('"error"')
+        self.run_job('"error"')
+        self.run_job('{"retracted":true}')
+        delayed_write.forward_request()
+        self.assertEqual(self.get_payloads(), {"a": '{"retracted":true}'})
+
     def test_conflict_succeeds_only_with_the_same_manifest(self) -> None:
         delayed_writes = []
 
@@ -189,6 +196,15 @@ class PHPTest(FileChecks, unittest.TestCase):
 class PythonTest(FileChecks, unittest.TestCase):
     program = (sys.executable, RECIPE_DIRECTORY / "newsroom.py")
 
+    @unittest.expectedFailure
+    def test_delayed_first_publication_keeps_a_deletion(self) -> None:
+        """A known bug of all four programs: journal/bug-delayed-publication-undoes-deletion.md."""
+        key, delayed_write = f"newsrooms/{self.newsroom}/manifests/a", self.capture_write('"error"')
+        self.run_job('"error"')
+        self.client.delete(key)
+        delayed_write.forward_request()
+        self.assertIsNone(self.client.get(key))
+
 
 class TypeScriptTest(OutcomeChecks, unittest.TestCase):
     program = ("node", JS_DIRECTORY / "build/test/support/recipe-program.js")
@@ -204,6 +220,12 @@ class KeyRemovalTest(unittest.TestCase):
             subprocess.run(command, cwd=directory, env=environment, check=True)
         older_key, _, newer_key = json.loads(client.get("keys/herald/signing").value)["keys"]
         block = re.findall(r"```sh\n(.*?)```", (ROOT_DIRECTORY / "docs/recipes.md").read_text(), re.DOTALL)[-1]
+        removal_command = ["bash", "-c", block.partition("\n\n")[2]]
+        work_directory = self.enterContext(tempfile.TemporaryDirectory())
+        result = subprocess.run(removal_command, cwd=work_directory, env=environment, capture_output=True)
+        self.assertNotEqual(result.returncode, 0, "the removal succeeded without a key file")
+        export_command = ["openssl", "pkey", "-in", directory / "first.pem", "-pubout", "-out", "first.pub"]
+        subprocess.run(export_command, cwd=work_directory, check=True)
         for _ in range(2):
-            subprocess.check_output(["bash", "-ec", block.partition("\n\n")[2]], cwd=directory, env=environment)
+            subprocess.check_output(removal_command, cwd=work_directory, env=environment)
             self.assertEqual(json.loads(client.get("keys/herald/signing").value)["keys"], [older_key, newer_key])

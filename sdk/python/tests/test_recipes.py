@@ -64,6 +64,7 @@ class PageTest(RecipeTestCase):
         self.assertEqual(output.count("Résultats"), 2, output)
         self.assertEqual(self.get_articles(), ["results", "turnout", "recount", "analysis"])
         self.verify_article("results")
+        self.assertIn(b"retracted", client.get("newsrooms/herald/manifests/recount").value)
         self.assertIn("does not match", self.verify_article("turnout", is_error_expected=True))
         client.put("newsrooms/herald/manifests/moved", client.get("newsrooms/herald/manifests/results").value)
         self.assertIn("does not match", self.verify_article("moved", is_error_expected=True))
@@ -147,7 +148,7 @@ class ProgramChecks:
     def test_invalid_input_writes_nothing(self):
         self.run_command(*self.format_publish_command("a/b"), is_error_expected=True)
         self.run_command(*self.format_publish_command("a", "manifest.json"), is_error_expected=True)
-        for text in ("", "{", '{"title": "é"}'):
+        for text in ("", "{", '{"title": "é"}', '"\xf4\x90\x80\x80"', '"\xf8\x88\x80\x80\x80"'):
             (self.directory / "manifest.json").write_text(text, encoding="latin-1")
             self.run_command(*self.format_publish_command("a"), is_error_expected=True)
         self.assertEqual(cluster.run_command("list", f"newsrooms/{self.newsroom}/"), "")

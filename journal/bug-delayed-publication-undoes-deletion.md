@@ -1,0 +1,12 @@
+# A delayed first publication brings back a deleted manifest
+
+Open for a deletion. **Found by** an independent test of the recipes: `delayed_first_publication_undoes_retraction`.
+
+**Cause.** The first write of a manifest has `If-None-Match: *`, which holds again after `shiftkv delete`. The store stays linearizable, because that write's outcome was unknown.
+
+**Mitigation.** The recipes had no retraction. They now publish one as a correction, whose version excludes every delayed write.
+
+**Rejected.** A placeholder before the first manifest would itself return after a deletion, and a create-only token could not replace it.
+Resolving the write after an error does not cover a job that crashes. A full fix needs a condition on the version of a deletion, which the API lacks.
+
+**Tests.** `test_delayed_first_publication_keeps_a_retraction`, and the expected failure `test_delayed_first_publication_keeps_a_deletion`.
