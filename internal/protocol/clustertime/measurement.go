@@ -39,13 +39,18 @@ func (t *Tracker) StartClockMeasurements(peers Peers) {
 	t.measurePeriodically()
 }
 
+// RequestMeasurement reports evidence that the cluster time has changed. The next measurement starts within checkInterval,
+// but at least wrongClockInterval after the last.
+func (t *Tracker) RequestMeasurement() { t.isMeasurementRequested = true }
+
 func (t *Tracker) measurePeriodically() {
+	t.isMeasurementRequested = false
 	t.measureActiveNodes(backgroundTimeout, func(_, _ bool) {
 		finishedAt, delay := t.clock.Now(), measurementInterval/2+time.Duration(t.random.Int64N(int64(measurementInterval)+1))
 		var measureIfDue func()
 		measureIfDue = func() {
 			age := t.clock.Now() - finishedAt
-			mayHaveStepped := age >= wrongClockInterval && t.exceedsClockError(t.GetLocalTimestamp())
+			mayHaveStepped := age >= wrongClockInterval && (t.isMeasurementRequested || t.exceedsClockError(t.GetLocalTimestamp()))
 			if !t.isMeasured || age >= delay || mayHaveStepped {
 				t.measurePeriodically()
 			} else {

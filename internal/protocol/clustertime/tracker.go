@@ -48,6 +48,8 @@ type Tracker struct {
 	isCheckingLead bool
 	// isTimeInUse is set from RecordTimeUse until the next probe.
 	isTimeInUse bool
+	// isMeasurementRequested is set from RequestMeasurement until the next periodic measurement.
+	isMeasurementRequested bool
 	// slotCorrection is that of GetSlotTimestamp.
 	slotCorrection time.Duration
 	// hasLoggedClockError is set from the warning about a wrong wall clock until the clock is correct.

@@ -1,8 +1,6 @@
 package tstore
 
 import (
-	"slices"
-
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -11,18 +9,32 @@ import (
 // maxProposalAge covers the time from a coordinator's checks until its proposal arrives, and the skew of the two nodes.
 const maxProposalAge = api.WriteTimeout + wire.MaxClockSkew
 
-// hasStaleTime repeats the checks of a coordinator that depend on the time, because that node's clocks may have
-// stopped. The token must not have expired, and a write ID must leave its result a full retention.
-func (s *Store) hasStaleTime(command *wire.Command) bool {
+// repeatTimeChecks repeats the checks of a coordinator that depend on the time, because that node's clocks may have
+// stopped. It reports whether command may be proposed: its tokens must not have expired, and each result must get a full retention.
+// This node's time may be the outdated one, so each disagreement requests a measurement.
+func (s *Store) repeatTimeChecks(command *wire.Command) (isAccepted bool) {
 	checkedAt := s.endpoint.GetTimeBounds().Lower
 	if command.Token == 0 || checkedAt == 0 {
-		return false
+		return true
 	}
 	checkedAt = checkedAt.Add(-maxProposalAge)
-	isStale := func(body wire.CommandBody, token wire.TokenTag) bool {
+	checkBody := func(body wire.CommandBody, token wire.TokenTag) bool {
+		if s.directory.Catalog.HasTokenExpired(token, checkedAt) {
+			s.endpoint.RequestMeasurement()
+			return false
+		}
 		write, isWrite := body.(*wire.Write)
-		return isWrite && !write.IsIDOld && write.ID.GetTimestamp().Add(index.MaxCurrentIDAge) < checkedAt || s.directory.Catalog.HasTokenExpired(token, checkedAt)
+		if !isWrite || write.IsIDOld || write.ID.GetTimestamp().Add(index.MaxCurrentIDAge) >= checkedAt {
+			return true
+		}
+		s.endpoint.RequestMeasurement()
+		// A late result suffices for one more retention. The time of a derived ID also limits the search for identical requests.
+		write.IsIDOld = !write.ID.MayBeDerived() && write.ID.GetTimestamp().Add(index.DefaultResultRetention+index.MaxCurrentIDAge) >= checkedAt
+		return write.IsIDOld
 	}
-	return isStale(command.Body, command.Token) ||
-		slices.ContainsFunc(command.Merged, func(merged wire.MergedWrite) bool { return isStale(&merged.Write, merged.Token) })
+	isAccepted = checkBody(command.Body, command.Token)
+	for position := range command.Merged {
+		isAccepted = isAccepted && checkBody(&command.Merged[position].Write, command.Merged[position].Token)
+	}
+	return isAccepted
 }
