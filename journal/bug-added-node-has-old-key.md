@@ -18,3 +18,4 @@
 The check is the command's, so a direct request to the administration API lacks it. The node still replaces its key before it joins.
 
 **Test.** `TestOldKeyOfAnAddedNodeIsRefused`.
+It fails when the check of the age is disabled.

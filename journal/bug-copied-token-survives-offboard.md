@@ -23,3 +23,4 @@ With 38,000 publishers on three local nodes, the first run took 11 s, their new 
 Until the first run has committed, a copied `admin` token can also revoke the operator's, as any administrator can.
 
 **Tests.** `TestOffboardingEndsAccessThroughAColleaguesToken`, `TestDryRunListsWhatAnUndecidedFirstTokenCreated`.
+The first fails when the check of the own token is disabled. The second was not run without its fix.

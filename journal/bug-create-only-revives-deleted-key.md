@@ -20,3 +20,5 @@ A node with an older catalog would pass the deletion. So the creation or import 
 An expired token counts until it is revoked. Otherwise one fast clock could permit a deletion.
 
 **Tests.** `TestCreateOnlyTokenCannotReviveADeletedKey`, `TestDeletionIsRefusedWhileACreateOnlyTokenCoversTheKey`, `TestCreateOnlyTokenIsConfirmedByEveryShard`.
+
+**Still open.** A key that was deleted before the token's creation can be created again. `TestCreateOnlyTokenCannotReviveAKeyDeletedBeforeItsCreation` is the expected failure.

@@ -12,3 +12,7 @@ The first version refused only an ID that the cluster file lacks. That left the 
 **Cost.** The operator adds `--keep-created`, and decides on what `offboard` lists.
 
 **Test.** `TestRevocationOfAnEarlyReplacementOfTheFirstTokenSparesNoChild`.
+
+An independent test then found the same silence in `token import --revoked` and `backup undo`, because only the node's handler had the check. It is now part of the selection that all three use.
+The tests are `TestImportWithTheRevokedFirstIDNeedsADecisionOnItsChildren` and `TestUndoOfTheFirstTokenNeedsADecisionOnItsChildren`.
+All three tests, and `TestChildrenOfTheRevokedFirstTokenNeedADecision`, fail when the check is disabled.

@@ -13,3 +13,4 @@ Dropping them would have lost the lineages of every archive from an earlier rele
 **Cost.** An import on another machine needs the public key. An older signed file still passes, but only with `--accept-later-revocations`, unless it is final.
 
 **Tests.** `TestImportRefusesAnEditedTokenFile`, `TestFollowerDoesNotVouchForLineagesThatItHasNotSigned`.
+Each fails when its verification is disabled.

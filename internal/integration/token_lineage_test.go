@@ -57,9 +57,11 @@ func TestChildrenOfATwiceReplacedTokenNeedNoDecision(t *testing.T) {
 	childID := getTokenID(c.createToken(c.token, "newsroom"))
 	c.requireListed(false, childID)
 	c.requireListed(true, childID, "--new-token-file", c.getPath("unused.token"))
+	creatorID := getTokenID(c.token)
 	c.token = c.replaceToken(c.token)
 	c.requireListed(true, childID)
-	c.requireListed(false, childID, "--keep-token", getTokenID(c.token))
+	c.requireListed(true, childID, "--keep-token", getTokenID(c.token))
+	c.requireListed(false, childID, "--keep-token", creatorID)
 }
 
 func TestZoneEditNeedsADecision(t *testing.T) {

@@ -73,10 +73,7 @@ func TestSuccessorIssuesItsOwnTokensAndResumesNoCreation(t *testing.T) {
 
 // moveToSuccessor retires c, whose one node keeps running.
 func (c *testCluster) moveToSuccessor() *testCluster {
-	c.runCommand("cluster freeze")
-	successor, snapshot := c.startRestoredCluster(), c.getPath("tokens.json")
-	c.runCommand("cluster retire " + successor.succeed(c))
-	c.runDataCommand("token export " + snapshot)
+	successor, snapshot := c.retireWithoutImport()
 	successor.runCommand("token import " + snapshot)
 	return successor
 }

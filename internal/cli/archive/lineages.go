@@ -113,15 +113,19 @@ func saveLineages(directory string, snapshot client.TokenSnapshot, key *signing.
 
 // selectTokens returns ids, and the other tokens that "token revoke" would select for them, with the token ownID.
 // That token is selected only by its ID, because an undo must not revert an earlier one.
-func (l lineages) selectTokens(ids []string, ownID string, keepsCreated bool) map[string]bool {
-	isSelected, matches := map[string]bool{}, admin.NewIDMatcher(slices.Collect(maps.Values(l)), l[ownID], ids, keepsCreated)
+func (l lineages) selectTokens(ids []string, ownID string, keepsCreated bool) (map[string]bool, error) {
+	matches, err := admin.NewIDMatcher(slices.Collect(maps.Values(l)), l[ownID], ids, keepsCreated)
+	if err != nil {
+		return nil, err
+	}
+	isSelected := map[string]bool{}
 	for id, token := range l {
 		isSelected[id] = id != ownID && matches(token)
 	}
 	for _, id := range ids {
 		isSelected[id] = true
 	}
-	return isSelected
+	return isSelected, nil
 }
 
 // mentionsToken also finds a token that only its descendants or replacements name.

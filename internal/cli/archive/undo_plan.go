@@ -84,7 +84,9 @@ func (planner *undoPlanner) selectTokens(ctx context.Context, source Source) err
 	}
 	planner.current = current
 	maps.Copy(planner.known, current)
-	planner.isSelected = planner.known.selectTokens(options.TokenIDs, options.OwnTokenID, options.KeepsCreated)
+	if planner.isSelected, err = planner.known.selectTokens(options.TokenIDs, options.OwnTokenID, options.KeepsCreated); err != nil {
+		return err
+	}
 	result.ValidTokenIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(current)), func(id string) bool { return !planner.isSelected[id] })
 	result.Gaps = planner.archive.manifest.listGapsSince(getLaterTime(options.Since, planner.known.findFirstCreation(options.TokenIDs)))
 	return nil

@@ -204,7 +204,7 @@ func TestUndoSelectsDescendantsOfRevokedToken(t *testing.T) {
 		}
 		a.waitForFollower()
 		a.applyLocked(func() { a.tokens = tokens[:1] })
-		a.requireUndo(UndoOptions{Since: since, TokenIDs: []string{first}}, false, map[string]UndoOutcome{first: OutcomeDeleted})
+		a.requireUndo(UndoOptions{Since: since, TokenIDs: []string{first}, KeepsCreated: true}, false, map[string]UndoOutcome{first: OutcomeDeleted})
 		a.requireUndo(UndoOptions{Since: since, KeepsCreated: true}, false, map[string]UndoOutcome{thief: OutcomeDeleted, replacement: OutcomeDeleted})
 		result := a.requireUndo(UndoOptions{Since: since}, false, map[string]UndoOutcome{
 			thief: OutcomeUnchanged, replacement: OutcomeUnchanged, child: OutcomeDeleted, grandchild: OutcomeDeleted,

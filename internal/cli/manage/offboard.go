@@ -18,8 +18,6 @@ type offboardOptions struct {
 	jobName  string
 	// keepsOwnToken confirms that the person has no copy of the caller's token, or of one that it created.
 	keepsOwnToken bool
-	// revokedRoles selects among the tokens that need a decision.
-	revokedRoles []string
 }
 
 func newOffboardCommand() *cobra.Command {
@@ -49,12 +47,12 @@ replaced, do so with the new token, and with --keep-own-token instead of --new-t
 	flags.StringSliceVar(&options.review.KeepTokens, "keep-token", nil, "confirm that the person has no copy of the tokens with these `IDS`, or of those that they created")
 	flags.BoolVar(&options.keepsOwnToken, "keep-own-token", false, "confirm that the person has no copy of your token, or of those that it created")
 	command.MarkFlagsMutuallyExclusive("keep-own-token", "new-token-file")
-	flags.StringSliceVar(&options.revokedRoles, "revoke-listed", nil, "revoke each token that needs a decision and has one of these `ROLES`")
+	flags.StringSliceVar(&options.request.ListedRoles, "revoke-listed", nil, "revoke each token that needs a decision and has one of these `ROLES`")
 	flags.StringVar(&options.jobName, "job", "", "`NAME` of this offboarding, which a repetition with --no-tokens needs to continue; a new one starts again")
 	keptNodes := flags.StringArray("keep-node", nil, "confirm that the person does not control the nodes with these `IDS`")
 	return setWaitingRunner(command, func(ctx context.Context, s *session, _ []string) (err error) {
 		options.review.KeepNodes, err = adminapi.ParseNodeIDs(*keptNodes)
-		if err := errors.Join(err, admin.CheckMaintenancePrefixes(options.relayout), checkRoleNames(options.revokedRoles)); err != nil {
+		if err := errors.Join(err, admin.CheckMaintenancePrefixes(options.relayout), checkRoleNames(options.request.ListedRoles)); err != nil {
 			return err
 		}
 		if options.request.IsDryRun {
@@ -65,14 +63,15 @@ replaced, do so with the new token, and with --keep-own-token instead of --new-t
 }
 
 func (s *session) previewOffboarding(ctx context.Context, options offboardOptions) error {
-	if _, err := s.startRevocation(ctx, *options.revokeOptions, false); err != nil {
+	revocation, err := s.startOffboardingRevocation(ctx, options)
+	if err != nil {
 		return err
 	}
 	options.review.Holders, options.review.IsDryRun = options.request.Holders, true
 	options.review.ReplacesOwnToken = options.newTokenPath != ""
-	review, err := s.reviewAccess(ctx, options.review)
-	if err == nil && len(options.revokedRoles) > 0 {
-		s.reportf("Listed tokens that --revoke-listed would revoke: %d.", len(selectTokenIDs(review.Tokens, options.revokedRoles)))
+	_, err = s.reviewAccess(ctx, options.review)
+	if err == nil && len(options.request.ListedRoles) > 0 {
+		s.reportf("Listed tokens that --revoke-listed would revoke: %d.", revocation.ListedCount)
 	}
 	if undecided := s.checkOwnToken(options); undecided != nil {
 		s.reportf("Decide first: %v", undecided)
@@ -82,11 +81,8 @@ func (s *session) previewOffboarding(ctx context.Context, options offboardOption
 
 func (s *session) runOffboarding(ctx context.Context, options offboardOptions) error {
 	s.reportf("Step 1 of 4: revoke the tokens")
-	revocation, err := s.startRevocation(ctx, *options.revokeOptions, false)
-	mayResume := len(revocation.Tokens) == 0
-	if err == nil && len(options.revokedRoles) > 0 {
-		err = s.revokeListedTokens(ctx, options, &revocation)
-	}
+	revocation, err := s.startOffboardingRevocation(ctx, options)
+	mayResume := len(revocation.Tokens) == revocation.ListedCount
 	if err != nil {
 		return err
 	}
@@ -101,6 +97,9 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 	}
 	if err != nil {
 		return err
+	}
+	if !settings.RecordsRelayoutJob {
+		s.reportf(`The cluster cannot record this offboarding before "shiftkv upgrade finalize". Repeat it then, so that older spare keys and imported tokens are refused.`)
 	}
 	// The commit alone keeps the tokens from the layout, so the data does not wait for a blocked shard or node.
 	request := options.relayout
@@ -123,7 +122,7 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 	}
 	// A key or a decision that changes from now on is too late for this cutoff, unless it concerns a token that sees no layout.
 	incomplete := errors.Join(ownTokenErr, checkDecisionsMade(review))
-	isLayoutProtected := ownTokenErr == nil && len(review.Nodes)+len(selectTokenIDs(review.Tokens, layoutRoles)) == 0
+	isLayoutProtected := ownTokenErr == nil && len(review.Nodes)+len(admin.SelectTokenIDs(review.Tokens, layoutRoles)) == 0
 	if !isResumed {
 		replacedCount, err := s.replaceAllKeys(ctx)
 		if err != nil && !errors.Is(err, errOldKeys) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
 )
 
 // maxOffboardingAge keeps an abandoned offboarding from certifying its cutoff for a person who has had access again since.
@@ -25,7 +26,7 @@ func (s *session) computeOffboardingJob(ctx context.Context, options offboardOpt
 		return "", err
 	}
 	roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
-	credentials := selectTokenIDs(list.Tokens, layoutRoles)
+	credentials := admin.SelectTokenIDs(list.Tokens, layoutRoles)
 	for _, node := range roster.Nodes {
 		credentials = append(credentials, node.PublicKeys...)
 	}

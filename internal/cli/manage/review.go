@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
@@ -26,16 +27,6 @@ func checkRoleNames(names []string) error {
 	return nil
 }
 
-// selectTokenIDs returns the IDs of the tokens that have one of roles.
-func selectTokenIDs(tokens []adminapi.Token, roles []string) (ids []string) {
-	for _, token := range tokens {
-		if slices.ContainsFunc(token.Roles, func(role string) bool { return slices.Contains(roles, role) }) {
-			ids = append(ids, token.ID)
-		}
-	}
-	return ids
-}
-
 // checkOwnToken requires a decision on the caller's token. The review trusts that token and what it has created, and lists
 // every other one unless it is kept.
 func (s *session) checkOwnToken(options offboardOptions) error {
@@ -47,22 +38,16 @@ func (s *session) checkOwnToken(options offboardOptions) error {
 		"replace yours with --new-token-file, which lists the others, or add --keep-own-token if the person has no copy of any")}
 }
 
-// revokeListedTokens revokes the tokens with options.revokedRoles that need a decision, and adds them to revocation. What
-// they created stays listed, so that a publisher's token works until it has a replacement.
-func (s *session) revokeListedTokens(ctx context.Context, options offboardOptions, revocation *adminapi.Revocation) error {
-	review, err := sendAction(ctx, s, adminapi.ReviewAccess, adminapi.ReviewRequest{KeepTokens: options.review.KeepTokens, IsDryRun: true})
-	if err != nil {
-		return err
+// startOffboardingRevocation commits or previews all of step 1 as one change of the catalog.
+func (s *session) startOffboardingRevocation(ctx context.Context, options offboardOptions) (adminapi.Revocation, error) {
+	if len(options.request.ListedRoles) > 0 {
+		options.request.KeepTokens = options.review.KeepTokens
 	}
-	for ids := range slices.Chunk(selectTokenIDs(review.Tokens, options.revokedRoles), adminapi.MaxTokensPerRequest) {
-		batch, err := s.startRevocation(ctx, revokeOptions{request: adminapi.RevokeTokensRequest{IDs: ids, KeepsCreated: true}}, false)
-		if err != nil {
-			return err
-		}
-		revocation.Tokens = append(revocation.Tokens, batch.Tokens...)
-		revocation.PendingShardCount, revocation.Predecessors = batch.PendingShardCount, batch.Predecessors
+	revocation, err := s.startRevocation(ctx, *options.revokeOptions, false)
+	if errors.Is(err, publicapi.ErrMalformedRequest) && len(options.request.ListedRoles) > 0 {
+		err = fmt.Errorf("%w. If that node runs an earlier release, --revoke-listed needs the --admin-url of an upgraded one", err)
 	}
-	return nil
+	return revocation, err
 }
 
 // reviewAccess applies the decisions in request, and prints what still needs one.
@@ -101,6 +86,9 @@ func (s *session) reportCreators(tokens []adminapi.Token) {
 }
 
 func checkDecisionsMade(review adminapi.Review) error {
+	if !review.IsComplete {
+		return notMetError{errors.New("the offboarding is not complete, because a node of an earlier release has reviewed the tokens, and omits some: repeat the command with the --admin-url of an upgraded node")}
+	}
 	if len(review.Tokens)+len(review.Nodes) == 0 {
 		return nil
 	}

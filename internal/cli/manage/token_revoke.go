@@ -143,7 +143,7 @@ func (s *session) commitRevocation(ctx context.Context, options revokeOptions) (
 			return adminapi.Revocation{}, err
 		}
 	}
-	if request.IsDryRun || secret == "" && len(request.IDs)+len(request.Holders) == 0 {
+	if request.IsDryRun || secret == "" && len(request.IDs)+len(request.Holders)+len(request.ListedRoles) == 0 {
 		return sendAction(ctx, s, adminapi.RevokeTokens, request)
 	}
 	if _, err := os.Lstat(options.newTokenPath); err == nil {
@@ -186,7 +186,7 @@ func (s *session) commitRevocation(ctx context.Context, options revokeOptions) (
 			`With another token, check "shiftkv token list" and run "shiftkv token revoke --finish": %w`, err)
 	}
 	if len(revocation.Tokens) == 0 {
-		revocation.Tokens = preview.Tokens
+		revocation.Tokens, revocation.ListedCount = preview.Tokens, preview.ListedCount
 	}
 	return revocation, err
 }

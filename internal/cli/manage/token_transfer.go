@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -61,7 +62,8 @@ Only the file of a retired cluster is final. Any other lacks the revocations tha
 }
 
 type tokenImportOptions struct {
-	revokedIDs, revokedHolders        []string
+	revocation                        adminapi.RevokeTokensRequest
+	keptIDs                           []string
 	acceptsLaterRevocations, isDryRun bool
 }
 
@@ -70,7 +72,8 @@ func newTokenImportCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Take over the tokens of this cluster's predecessor",
 		Long: `Store the tokens in FILE, which is from "shiftkv token export" or the tokens.json of an archive. Their secrets then work here.
-The command needs the token of "shiftkv cluster init", and can be repeated. The successor accepts writes from then on.
+The command needs the token of "shiftkv cluster init" or its replacement, and can be repeated. The successor accepts writes from then on.
+After an offboarding in this cluster, it stores only the new tokens that --keep-token selects.
 
 The file must be from after "shiftkv cluster retire", so that it has every revocation. If the old cluster is lost, list
 the revocations since the file's time with --revoked and --revoked-holder, and add --accept-later-revocations.
@@ -80,8 +83,10 @@ That imports only the tokens whose one role is write. A later import of a final 
 	}
 	var options tokenImportOptions
 	flags := command.Flags()
-	flags.StringSliceVar(&options.revokedIDs, "revoked", nil, "leave out the tokens with these `IDS`, their replacements and what they created")
-	flags.StringArrayVar(&options.revokedHolders, "revoked-holder", nil, "leave out every token that this person held or issued; repeatable")
+	flags.StringSliceVar(&options.revocation.IDs, "revoked", nil, "leave out the tokens with these `IDS`, their replacements and what they created")
+	flags.StringArrayVar(&options.revocation.Holders, "revoked-holder", nil, "leave out every token that this person held or issued; repeatable")
+	flags.BoolVar(&options.revocation.KeepsCreated, "keep-created", false, "import the tokens that those of --revoked created")
+	flags.StringSliceVar(&options.keptIDs, "keep-token", nil, "after an offboarding, confirm that the person has no copy of the tokens with these `IDS`, or of those that they created")
 	flags.BoolVar(&options.acceptsLaterRevocations, "accept-later-revocations", false, "accept a file that is not final: a token that was revoked later, and is not left out, works again")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and count the tokens, but store none")
 	signing.AddVerificationFlags(command)
@@ -110,7 +115,7 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 	}
 	records, isExcluded, err := s.selectImportedTokens(snapshot.Tokens, options, isFinal)
 	if err == nil && len(isExcluded) > 0 {
-		err = s.revokeStoredTokens(ctx, "are left out now", options.isDryRun, func(token adminapi.Token) bool { return isExcluded[token.ID] })
+		err = s.revokeStoredTokens(ctx, "are left out now", options.isDryRun, options.revocation.KeepsCreated, func(token adminapi.Token) bool { return isExcluded[token.ID] })
 	}
 	if err == nil && len(records) == 0 {
 		err = errors.New("no token remains")
@@ -120,6 +125,7 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 	}
 	request := adminapi.ImportTokensRequest{ClusterID: snapshot.ClusterID, SuccessorID: snapshot.SuccessorID, AcceptsLaterRevocations: options.acceptsLaterRevocations}
 	request.IsRetirementPending, request.RetiredPredecessors = snapshot.IsRetirementPending, snapshot.RetiredPredecessors
+	request.KeepTokens = options.keptIDs
 	var total adminapi.ImportedTokens
 	// The node checks every token before it stores the first.
 	for _, request.IsDryRun = range slices.Compact([]bool{true, options.isDryRun}) {
@@ -130,8 +136,13 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 				return fmt.Errorf("import the tokens: %w", err)
 			}
 			result.StoredCount, result.RevokedCount = total.StoredCount+result.StoredCount, total.RevokedCount+result.RevokedCount
+			result.UndecidedIDs = append(total.UndecidedIDs, result.UndecidedIDs...)
 			total = result
 		}
+	}
+	if len(total.UndecidedIDs) > 0 {
+		s.reportf("Leaving out %d tokens, because this cluster has had an offboarding, and the person may have copied them. "+
+			"Issue new ones, or repeat the import with --keep-token for those of which the person has no copy:\n%s", len(total.UndecidedIDs), strings.Join(total.UndecidedIDs, "\n"))
 	}
 	s.reportPredecessorState(total.AwaitsRetirement, total.MayPredecessorRun)
 	format := "Imported %d tokens. Left out %d that this cluster has revoked.\n"
@@ -150,11 +161,11 @@ func (s *session) revokeProvisionalTokens(ctx context.Context, finalRecords []pu
 	for _, record := range finalRecords {
 		isFinal[record.SHA256[:2*wire.TokenIDSize]] = true
 	}
-	return s.revokeStoredTokens(ctx, "this final file lacks", isDryRun, func(token adminapi.Token) bool { return token.IsProvisional && !isFinal[token.ID] })
+	return s.revokeStoredTokens(ctx, "this final file lacks", isDryRun, false, func(token adminapi.Token) bool { return token.IsProvisional && !isFinal[token.ID] })
 }
 
-// revokeStoredTokens revokes the tokens of an earlier import that isSelected accepts, and what they have created.
-func (s *session) revokeStoredTokens(ctx context.Context, reason string, isDryRun bool, isSelected func(adminapi.Token) bool) error {
+// revokeStoredTokens revokes the tokens of an earlier import that isSelected accepts and, unless keepsCreated, what they have created.
+func (s *session) revokeStoredTokens(ctx context.Context, reason string, isDryRun, keepsCreated bool, isSelected func(adminapi.Token) bool) error {
 	list, err := callAdmin(ctx, s, (*adminapi.Client).ListTokens)
 	if err != nil {
 		return err
@@ -170,7 +181,7 @@ func (s *session) revokeStoredTokens(ctx context.Context, reason string, isDryRu
 		s.reportf("An earlier import has stored %d tokens that %s.", len(ids), reason)
 	}
 	for batch := range slices.Chunk(ids, adminapi.MaxTokensPerRequest) {
-		revocation, err := s.startRevocation(ctx, revokeOptions{request: adminapi.RevokeTokensRequest{IDs: batch, KeepsCreated: !createsTokens, IsDryRun: isDryRun}}, false)
+		revocation, err := s.startRevocation(ctx, revokeOptions{request: adminapi.RevokeTokensRequest{IDs: batch, KeepsCreated: keepsCreated || !createsTokens, IsDryRun: isDryRun}}, false)
 		if err == nil && !isDryRun {
 			err = s.finishRevocation(ctx, revocation)
 		}
@@ -190,7 +201,7 @@ func (s *session) selectImportedTokens(records []publicapi.TokenRecord, options 
 		}
 		isExcluded[admin.GetTokenID(tokens[index].Hash)] = true
 	}
-	if tokens, err = admin.ExcludeRevoked(tokens, options.revokedIDs, options.revokedHolders); err != nil {
+	if tokens, err = admin.ExcludeRevoked(tokens, options.revocation); err != nil {
 		return nil, nil, err
 	}
 	if len(tokens) < len(records) {

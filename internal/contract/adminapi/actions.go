@@ -135,6 +135,10 @@ type RevokeTokensRequest struct {
 	KeepsCreated bool     `json:"keep_created,omitempty"`
 	// Holders selects the tokens that these people held or issued, directly or through other tokens.
 	Holders []string `json:"holders"`
+	// ListedRoles selects each token that has one of these roles, and that a review with KeepTokens would list afterwards.
+	// What it has created until then is not selected.
+	ListedRoles []string `json:"listed_roles,omitempty"`
+	KeepTokens  []string `json:"keep_tokens,omitempty"`
 	// Expired selects the tokens that have expired.
 	Expired bool `json:"expired"`
 	// ReplacementSHA256, unless empty, replaces the caller's token by one with equal rights in the same commit.
@@ -151,6 +155,8 @@ type RevokeTokensRequest struct {
 // Revocation is complete when PendingShardCount is zero.
 type Revocation struct {
 	Tokens []Token `json:"tokens"`
+	// ListedCount counts those of Tokens that RevokeTokensRequest.ListedRoles selected.
+	ListedCount int `json:"listed_count,omitzero"`
 	// PendingShardCount counts the shards that may still accept a revoked token, now or after the loss of a zone.
 	PendingShardCount int `json:"pending_shard_count"`
 	// Predecessors are the clusters that this one succeeds, in which the tokens stay valid.

@@ -29,6 +29,8 @@ type Review struct {
 	Nodes  []Node  `json:"nodes"`
 	// KeptTokens are those of ReviewRequest.KeepTokens.
 	KeptTokens []Token `json:"kept_tokens"`
+	// IsComplete is false from a program before wire.SafetyFormat, which omits the write tokens that a replaced token created.
+	IsComplete bool `json:"is_complete"`
 }
 
 // String leaves out KeepTokens, which may hold a secret that was pasted by mistake. The result names the tokens.

@@ -85,6 +85,8 @@ type ImportTokensRequest struct {
 	// IsRetirementPending and RetiredPredecessors are those of the snapshot.
 	IsRetirementPending bool     `json:"is_retirement_pending,omitempty"`
 	RetiredPredecessors []string `json:"retired_predecessors,omitempty"`
+	// KeepTokens selects the tokens, with their descendants, that the cluster stores although it has had an offboarding.
+	KeepTokens []string `json:"keep_tokens,omitempty"`
 }
 
 func (request ImportTokensRequest) String() string {
@@ -97,6 +99,8 @@ type ImportedTokens struct {
 	StoredCount int `json:"stored_count"`
 	// RevokedCount counts those that a revocation in the importing cluster covers.
 	RevokedCount int `json:"revoked_count"`
+	// UndecidedIDs are the tokens that were not stored, because no offboarding of the importing cluster has reviewed them.
+	UndecidedIDs []string `json:"undecided_ids,omitempty"`
 	// AwaitsRetirement and MayPredecessorRun are those of Succession, except in a dry run.
 	AwaitsRetirement  bool `json:"awaits_retirement,omitempty"`
 	MayPredecessorRun bool `json:"may_predecessor_run,omitempty"`

@@ -134,7 +134,7 @@ func checkFirstTokenChildren(stored, selected []wire.Token, actor wire.Token, id
 			isRecordedChild := slices.Contains(token.Ancestors.GetIDs(), id) && (id == GetTokenID(actor.Hash) || !isActorOrDescendant(token, actor))
 			mayBeChild := token.Issuer != "" && hasUnrecordedCreator(token, actor, validIDs)
 			if (isRecordedChild || mayBeChild) && !selectedIDs[GetTokenID(token.Hash)] {
-				return adminapi.ErrRefused.WithDetail("nothing was revoked, because the ID %s of a first token does not select what it created, such as %s: "+
+				return adminapi.ErrRefused.WithDetail("nothing has changed, because the ID %s of a first token does not select what it created, such as %s: "+
 					`add their IDs, or add --keep-created and decide on the tokens that "shiftkv offboard --no-tokens --dry-run" lists`, id, GetTokenID(token.Hash))
 			}
 		}

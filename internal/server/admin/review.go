@@ -7,8 +7,10 @@ import (
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 // recordSponsor records that actor has chosen the machine behind node.
@@ -60,7 +62,38 @@ func (s *Service) ReviewAccess(ctx context.Context, actor wire.Token, request ad
 		}
 		return update, err
 	})
+	review.IsComplete = true
 	return review, err
+}
+
+// selectListedTokens returns the IDs that request.ListedRoles selects.
+func (s *Service) selectListedTokens(catalog api.Catalog, actor wire.Token, request adminapi.RevokeTokensRequest) (ids []string, _ error) {
+	if len(request.ListedRoles) == 0 {
+		return nil, nil
+	}
+	for _, name := range request.ListedRoles {
+		if _, err := config.ParseRole(name); err != nil {
+			return nil, publicapi.ErrMalformedRequest.WithDetail("invalid role %.50q in listed_roles: %v", name, err)
+		}
+	}
+	if err := CheckClusterScope(actor); err != nil {
+		return nil, err
+	}
+	catalog.Tokens = addFirstAncestor(catalog.Tokens, s.getTokenOrigin(catalog))
+	review, _, err := planReview(catalog, s.Genesis.Nodes, actor, adminapi.ReviewRequest{
+		KeepTokens: request.KeepTokens, Holders: request.Holders, ReplacesOwnToken: request.ReplacementSHA256 != "",
+	})
+	return SelectTokenIDs(review.Tokens, request.ListedRoles), err
+}
+
+// SelectTokenIDs returns the IDs of the tokens that have one of roles.
+func SelectTokenIDs(tokens []adminapi.Token, roles []string) (ids []string) {
+	for _, token := range tokens {
+		if slices.ContainsFunc(token.Roles, func(role string) bool { return slices.Contains(roles, role) }) {
+			ids = append(ids, token.ID)
+		}
+	}
+	return ids
 }
 
 // format1AncestorID stands for the unknown creators of a token from format version 1, which recorded no origin.
@@ -139,9 +172,7 @@ func reviewTokens(catalog api.Catalog, actor wire.Token, request adminapi.Review
 	isVouching := newIDSet(request.KeepTokens)
 	for _, token := range tokens {
 		id := GetTokenID(token.Hash)
-		if isValid[id] = true; isKept[id] {
-			maps.Copy(isVouching, newIDSet(token.EarlierIDs.GetIDs()))
-		} else if token.Hash == actor.Hash {
+		if isValid[id] = true; token.Hash == actor.Hash {
 			isVouching[id] = true
 		}
 	}

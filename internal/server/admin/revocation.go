@@ -39,14 +39,14 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 		return adminapi.Revocation{}, err
 	}
 	var revoked []wire.Token
-	var predecessorIDs []string
+	var predecessorIDs, listedIDs []string
 	version, err := s.updateCatalog(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
-		revoked, update, err = planRevocation(catalog, actor, request, now)
-		if err == nil && len(request.IDs) > 0 && !request.KeepsCreated {
-			stored := slices.Collect(catalog.Tokens)
-			if err = checkFirstTokenChildren(stored, revoked, actor, request.IDs); err == nil && s.getTokenOrigin(catalog).FirstVersion == 0 {
-				err = checkFormat1Children(stored, revoked, actor)
-			}
+		if listedIDs, err = s.selectListedTokens(catalog, actor, request); err != nil {
+			return update, err
+		}
+		revoked, update, err = planRevocation(catalog, actor, request, now, listedIDs...)
+		if err == nil && len(request.IDs) > 0 && !request.KeepsCreated && s.getTokenOrigin(catalog).FirstVersion == 0 {
+			err = checkFormat1Children(slices.Collect(catalog.Tokens), revoked, actor)
 		}
 		if record := catalog.Succession; err == nil && len(revoked) > 0 && record.IsRetired() && !request.IsForRetiredCluster {
 			err = adminapi.ErrRefused.WithDetail("this cluster is retired, so revoke the tokens in its successor, %s. "+
@@ -60,7 +60,7 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 	if errors.Is(err, api.ErrShardFull) {
 		return adminapi.Revocation{}, adminapi.ErrRefused.WithDetail("the catalog is full: revoke one holder at a time, and without replacing your own token")
 	}
-	revocation := adminapi.Revocation{Tokens: describeTokens(revoked), Predecessors: predecessorIDs, IsDryRun: request.IsDryRun}
+	revocation := adminapi.Revocation{Tokens: describeTokens(revoked), ListedCount: len(listedIDs), Predecessors: predecessorIDs, IsDryRun: request.IsDryRun}
 	if err != nil || request.IsDryRun {
 		return revocation, err
 	}
@@ -170,10 +170,10 @@ func buildReplacement(actor wire.Token, request adminapi.RevokeTokensRequest, no
 }
 
 func planRevocation(
-	catalog api.Catalog, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp,
+	catalog api.Catalog, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp, listedIDs ...string,
 ) (revoked []wire.Token, update api.CatalogUpdate, err error) {
 	stored := slices.Collect(catalog.Tokens)
-	selection, err := selectTokens(catalog, stored, actor, request, now)
+	selection, err := selectTokens(catalog, stored, actor, request, now, listedIDs...)
 	if err != nil {
 		return nil, update, err
 	}
@@ -214,6 +214,10 @@ func planRevocation(
 		return index >= 0
 	}
 	if !request.IsForced && slices.ContainsFunc(revoked, isUnrestricted) && !requireRemaining(isUnrestricted) {
+		if len(listedIDs) > 0 {
+			return nil, update, adminapi.ErrRefused.WithDetail("nothing has changed, because this revokes the last unrestricted token, %s, and yours could not create one again: "+
+				"run the command with that token and --new-token-file", GetTokenID(revoked[slices.IndexFunc(revoked, isUnrestricted)].Hash))
+		}
 		return nil, update, adminapi.ErrRefused.WithDetail(
 			"this revokes the last token that has every role and no prefix, expiry, rate limit or restriction to new keys, and no other token could create one again: create another first")
 	}

@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -15,10 +17,11 @@ import (
 )
 
 // ImportTokens implements adminapi.ImportTokens. The tokens keep their creators, which the cluster cannot verify. So
-// the caller must be a first token, which could create any chain of tokens anyway.
+// the caller must be this cluster's own first token, or its replacement. The imported first token of a predecessor is neither.
 func (s *Service) ImportTokens(ctx context.Context, actor wire.Token, request adminapi.ImportTokensRequest) (result adminapi.ImportedTokens, _ error) {
-	if !isFirstToken(actor) || !isUnrestricted(actor) {
-		return result, publicapi.ErrForbidden.WithDetail(`importing tokens needs the token that "shiftkv cluster init" printed`)
+	firstIDs := collectOwnIDs(s.Genesis.Tokens)
+	if !firstIDs.containsAny(getOwnIDs(actor)) || !isUnrestricted(actor) {
+		return result, publicapi.ErrForbidden.WithDetail(`importing tokens needs the token that "shiftkv cluster init" printed for this cluster, or its replacement`)
 	}
 	if len(request.Tokens) > adminapi.MaxTokensPerRequest {
 		return result, publicapi.ErrMalformedRequest.WithDetail("expected at most %d tokens", adminapi.MaxTokensPerRequest)
@@ -37,10 +40,10 @@ func (s *Service) ImportTokens(ctx context.Context, actor wire.Token, request ad
 		}
 	}
 	version, err := s.updateCatalog(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
-		if err := checkTokenSource(catalog, request.ClusterID); err != nil {
+		if err := cmp.Or(checkTokenSource(catalog, request.ClusterID), checkImportedAncestors(catalog, firstIDs, tokens)); err != nil {
 			return update, err
 		}
-		if update, result = planTokenImport(catalog, tokens); request.IsDryRun {
+		if update, result = planTokenImport(catalog, tokens, newIDSet(request.KeepTokens)); request.IsDryRun {
 			return api.CatalogUpdate{}, nil
 		}
 		// A snapshot that is not final is for a lost cluster.
@@ -92,8 +95,39 @@ func checkTokenSource(catalog api.Catalog, clusterID string) error {
 	return nil
 }
 
-// planTokenImport skips each token that a revocation in this cluster has selected, or would have selected.
-func planTokenImport(catalog api.Catalog, tokens []wire.Token) (update api.CatalogUpdate, result adminapi.ImportedTokens) {
+// checkImportedAncestors refuses a record that names one of firstIDs, or a token that descends from one. No predecessor
+// has those, and a review would trust the record because of them.
+func checkImportedAncestors(catalog api.Catalog, firstIDs idSet, tokens []wire.Token) error {
+	isLocal := maps.Clone(firstIDs)
+	for token := range catalog.Tokens { // A replacement of the first token starts a lineage of its own.
+		if firstIDs.containsAny(token.EarlierIDs.GetIDs()) {
+			maps.Copy(isLocal, newIDSet(getOwnIDs(token)))
+		}
+	}
+	for token := range catalog.Tokens {
+		if ids := getRelatedIDs(token); isLocal.containsAny(slices.Concat(ids, token.AncestorLineages.GetIDs())) {
+			maps.Copy(isLocal, newIDSet(ids))
+		}
+	}
+	for _, token := range tokens {
+		if isLocal[token.UnnamedOrigin] || isLocal.containsAny(slices.Concat(getRelatedIDs(token), token.AncestorLineages.GetIDs())) {
+			return adminapi.ErrRefused.WithDetail("the record of token %s names a token of this cluster, so it is not from the predecessor", GetTokenID(token.Hash))
+		}
+	}
+	return nil
+}
+
+// getKeyCutoff returns the time of the last offboarding. Before wire.SafetyFormat, any relayout may have been one.
+func getKeyCutoff(settings wire.Settings) wire.Timestamp {
+	if settings.Format < wire.SafetyFormat {
+		return settings.RelayoutCutoff
+	}
+	return settings.KeyCutoff
+}
+
+// planTokenImport skips each token that a revocation in this cluster has selected, or would have selected. An offboarding
+// has reviewed only the stored tokens, so after one it also skips the others, unless isKept has them or an ancestor.
+func planTokenImport(catalog api.Catalog, tokens []wire.Token, isKept idSet) (update api.CatalogUpdate, result adminapi.ImportedTokens) {
 	isStored, isProvisional, isRevoked := map[wire.Digest]bool{}, map[wire.Digest]bool{}, idSet{}
 	for token := range catalog.Tokens {
 		isStored[token.Hash], isProvisional[token.Hash] = true, token.IsProvisional
@@ -110,6 +144,8 @@ func planTokenImport(catalog api.Catalog, tokens []wire.Token) (update api.Catal
 			}
 		case isRevoked.containsAny(append(getRelatedIDs(token), token.AncestorLineages.GetIDs()...)), slices.ContainsFunc(append(getIssuers(token), token.Holder), isHolderRevoked):
 			result.RevokedCount++
+		case getKeyCutoff(catalog.Settings) != 0 && !isKept[GetTokenID(token.Hash)] && !isKept.containsAny(token.Ancestors.GetIDs()):
+			result.UndecidedIDs = append(result.UndecidedIDs, GetTokenID(token.Hash))
 		default:
 			result.StoredCount++
 			update.PutTokens, isStored[token.Hash] = append(update.PutTokens, token), true
@@ -120,9 +156,8 @@ func planTokenImport(catalog api.Catalog, tokens []wire.Token) (update api.Catal
 	return update, result
 }
 
-// ExcludeRevoked returns the tokens that a revocation of ids and holders would leave. Each of those must select a token.
-func ExcludeRevoked(tokens []wire.Token, ids, holders []string) ([]wire.Token, error) {
-	request := adminapi.RevokeTokensRequest{IDs: ids, Holders: holders}
+// ExcludeRevoked returns the tokens that request would leave. Each of its IDs and holders must select a token.
+func ExcludeRevoked(tokens []wire.Token, request adminapi.RevokeTokensRequest) ([]wire.Token, error) {
 	selection, err := selectTokens(api.Catalog{}, tokens, wire.Token{}, request, 0)
 	isRevoked := collectOwnIDs(selection.tokens)
 	return slices.DeleteFunc(slices.Clone(tokens), func(token wire.Token) bool { return isRevoked[GetTokenID(token.Hash)] }), err

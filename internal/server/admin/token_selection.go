@@ -17,15 +17,21 @@ type tokenSelection struct {
 	revokedLineages, sparedLineages []string
 }
 
-// selectTokens applies request to stored, the tokens of catalog.
+// selectTokens applies request to stored, the tokens of catalog. listedIDs are those that request.ListedRoles selects.
 func selectTokens(
-	catalog api.Catalog, stored []wire.Token, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp,
+	catalog api.Catalog, stored []wire.Token, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp, listedIDs ...string,
 ) (selection tokenSelection, _ error) {
 	lineageIDs, untracedIDs := findRevokedLineages(catalog, stored, request.IDs)
 	matchesID, matchesHolder := newIDMatcher(stored, actor, request, lineageIDs...), newHolderMatcher(request.Holders...)
+	isListed := newIDSet(listedIDs)
+	if len(request.ListedRoles) > 0 && request.ReplacementSHA256 != "" {
+		isListed[GetTokenID(actor.Hash)] = true // A review would list what a copy of it creates concurrently.
+	}
 	for _, token := range stored {
-		isInScope, isHeld := actor.CoversToken(&token), matchesHolder(token)
-		isNamed := isHeld || matchesID(token)
+		isInScope := actor.CoversToken(&token)
+		// The commit also deletes what a suspect token has created since this catalog.
+		isSuspect := matchesHolder(token) || len(isListed) > 0 && isListed[GetTokenID(token.Hash)]
+		isNamed := isSuspect || matchesID(token)
 		if isNamed && !isInScope {
 			return selection, publicapi.ErrForbidden.WithDetail("token %s is outside the prefix of your token", GetTokenID(token.Hash))
 		}
@@ -34,7 +40,7 @@ func selectTokens(
 		}
 		if isNamed && token.Roles&wire.RoleAdmin != 0 {
 			selection.revokedLineages = append(selection.revokedLineages, token.GetLineageID())
-			if !isHeld && (request.KeepsCreated || isFirstToken(token)) {
+			if !isSuspect && (request.KeepsCreated || isFirstToken(token)) {
 				selection.sparedLineages = append(selection.sparedLineages, token.GetLineageID())
 			}
 		}
@@ -44,6 +50,9 @@ func selectTokens(
 			return selection, err
 		}
 		if err := checkUntracedIDs(stored, selection.tokens, actor, untracedIDs); err != nil {
+			return selection, err
+		}
+		if err := checkFirstTokenChildren(stored, selection.tokens, actor, request.IDs); err != nil {
 			return selection, err
 		}
 	}

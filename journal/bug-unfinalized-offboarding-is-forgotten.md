@@ -1,0 +1,12 @@
+# An offboarding before the finalization is not recorded
+
+**Open.** An independent test of offboarding upgraded every node, offboarded, finalized, and added a spare from before. `node add` accepted its key.
+
+**Cause.** The time of the last offboarding is a field of format 8. `offboard` now says so, and advises a repetition.
+
+| Attempt | Result |
+|---|---|
+| The finalization's commit stores the last relayout's cutoff in that field. | With real processes, `upgrade finalize` had not ended after 80 s, presumably because that commit must still be encoded in format 7. |
+| Use the last relayout's cutoff while the field is empty. | Not built. A join can start a relayout too, so a growth would refuse the remaining spares. |
+
+**Test.** `TestOffboardingBeforeTheFinalizationSetsTheKeyCutoff` is the expected failure.
