@@ -14,20 +14,19 @@ B and C have the same memory, disks, clocks and messages in both runs. They must
 | Option | Verdict |
 |---|---|
 | Peers detect a repeated counter | Only A has seen the later ones. It narrows the case, and is built: see below. |
-| Restart after a jump of the clock | The snapshot may restore the clocks, and the node then answers until they are corrected. Built: see below. |
+| Restart after a jump of the clock | The snapshot may restore the clocks, and the node then answers until they are corrected. Built, and [undone](bug-clock-step-stops-cluster.md), because an ordinary step stopped clusters. |
 | Restart when the hypervisor's generation ID changes | It is outside the model above, and works only where the hypervisor provides one. Built: see below. |
 | Quorums that intersect in k + 1 members | Safe for k such nodes, but a group of 3 then survives no failure, and larger ones fewer blocked members. |
 
 The last was analysed, not built. [Leases](bug-frozen-clocks-keep-lease.md) have the same limit.
 
-**Evidence from the machine.** Before it releases a batch of messages, a node reads the generation counter of the VMClock device from a mapped page, and compares its wall clock with the monotonic one.
-At a new generation, or a jump ahead by over 30 s, it drops that batch and all later ones, and starts again. That costs one reading of the clocks for each batch, and no peer can cause it.
+**Evidence from the machine.** Before it releases a batch of messages, a node reads the generation counter of the VMClock device from a mapped page.
+At a new generation, it drops that batch and all later ones, and starts again. That costs one memory read for each batch, and no peer can cause it.
 
-- The node starts again within its process. With an exit, one step of all clocks would have stopped a cluster that has no supervisor. Such a step now costs a recovery, as after a power loss.
-- Time in which the machine slept does not count, or a laptop's cluster would restart at each wake-up.
+- The node starts again within its process. It therefore needs no supervisor.
 - The transport's own replies, and answers that were already decided, can still leave before the restart.
 
-The test machine has no such device, and its clock cannot be stepped. `TestGenerationCounterFollowsTheVMClockPage` maps a file with the kernel's layout, and `TestResumedNodeSendsNoMessage` supplies the readings.
+The test machine has no such device. `TestGenerationCounterFollowsTheVMClockPage` maps a file with the kernel's layout, and `TestResumedNodeSendsNoMessage` supplies the readings.
 Three real nodes, with such a file at the device's path, restarted at each of two changes of the counter, and answered again after 2.6 and 3.0 s. No test restores a real machine.
 
 **Counter reports.** A node now exits when a peer shows that its counter has gone back. The danger is a rule by which an attacker or a bad network stops healthy nodes.

@@ -63,7 +63,7 @@ func runServe(command *cobra.Command, configPath string, isSingleNodeConfirmed b
 	})
 }
 
-// runNode starts the node again after node.ErrResumed, because a step of the clocks must need no supervisor.
+// runNode starts the node again after node.ErrResumed, so that a restored machine needs no supervisor.
 func runNode(ctx context.Context, configuration config.Node, logger *slog.Logger) error {
 	for {
 		running, err := node.Start(configuration, logger)

@@ -19,7 +19,7 @@ func (n *recordingNetwork) Send(_ wire.NodeID, payload []byte) {
 
 func TestMessagesReachTheTransportOnlyAfterTheBatch(t *testing.T) {
 	recorder := &recordingNetwork{}
-	network := &batchedNetwork{Network: recorder, resumption: newResumptionDetector(newMachineStateReader(), getSuspendedTime)}
+	network := &batchedNetwork{Network: recorder, resumption: newResumptionDetector(getGenerationReader())}
 	loop := eventloop.New(eventloop.Hooks{EndBatch: network.releaseMessages})
 	loop.Run(func() {
 		network.Send(1, []byte("a"))

@@ -84,7 +84,7 @@ func StartOnFileSystem(configuration config.Node, logger *slog.Logger, fileSyste
 	limitRuntimeMemory(divided.memoryLimit)
 	raiseTimerSlack()
 	n := &Node{logger: logger.With("node", loaded.self.ID), resources: divided, shutdownDelay: configuration.ShutdownDelay}
-	n.network.resumption = newResumptionDetector(newMachineStateReader(), getSuspendedTime)
+	n.network.resumption = newResumptionDetector(getGenerationReader())
 	if n.loop, err = eventloop.NewWithSystemTimer(eventloop.Hooks{EndBatch: n.endBatch, Flush: n.flushBatch}); err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"os"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,8 +17,8 @@ const (
 	vmclockHasGeneration    = 1 << 8
 )
 
-// getMachineGeneration needs no system call after the first.
-var getMachineGeneration = sync.OnceValue(func() func() uint64 { return mapGenerationCounter(vmclockPath) })
+// getGenerationReader needs no system call after the first.
+var getGenerationReader = sync.OnceValue(func() func() uint64 { return mapGenerationCounter(vmclockPath) })
 
 // mapGenerationCounter returns a reader of the counter in the VMClock device at path. It returns zero if the machine has none.
 // The mapping lasts as long as the process.
@@ -36,21 +35,4 @@ func mapGenerationCounter(path string) func() uint64 {
 	}
 	// The hypervisor writes it while the machine is stopped, and a torn read would differ from the old value too.
 	return func() uint64 { return binary.LittleEndian.Uint64(page[vmclockGenerationOffset:]) }
-}
-
-func newMachineStateReader() func() machineState {
-	origin, getGeneration := time.Now(), getMachineGeneration()
-	return func() machineState {
-		now := time.Now()
-		// Round removes the monotonic reading.
-		return machineState{generation: getGeneration(), wallClockOffset: now.Round(0).Sub(origin.Round(0)) - now.Sub(origin)}
-	}
-}
-
-func getSuspendedTime() time.Duration {
-	var boot, monotonic unix.Timespec
-	if unix.ClockGettime(unix.CLOCK_BOOTTIME, &boot) != nil || unix.ClockGettime(unix.CLOCK_MONOTONIC, &monotonic) != nil {
-		return 0
-	}
-	return time.Duration(boot.Nano() - monotonic.Nano())
 }

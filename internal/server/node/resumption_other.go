@@ -2,11 +2,7 @@
 
 package node
 
-import "time"
-
-// Other systems have no generation counter here, and cannot tell a jump of the clock from a sleep.
-func newMachineStateReader() func() machineState {
-	return func() machineState { return machineState{} }
+// getGenerationReader returns a reader of zero, because only Linux has a generation counter here.
+func getGenerationReader() func() uint64 {
+	return func() uint64 { return 0 }
 }
-
-func getSuspendedTime() time.Duration { return 0 }
