@@ -20,7 +20,7 @@ from before the growth. They recovered their group of 2, served an old value and
 | Refuse a growth that lets k cover the first nodes | 3 nodes could never become 18 without a backup and a restore. |
 | Delay only recoveries from disks, below 10 nodes, for 30 s after each beacon | Chosen. Those recoveries already need every member, so a flood of one node has the same effect. `node recover-without` ends the wait too. |
 
-**Cost.** In a cluster that has added nodes, each of the first k receives up to 40 datagrams of 36 bytes a second. After a power loss between a sixfold `node add` and the next rotation, the shards wait for the added nodes.
+**Cost.** In a cluster that has added nodes, each of the first k receives up to 40 datagrams of 36 bytes a second. After a power loss between a sixfold `node add` and the next rotation, the shards wait for most of the added nodes.
 A cluster of one starts 1.2 s sooner, and no longer exits at a beacon.
 
 **What remains.** If all their files are old and no beacon arrives before their recovery, the first nodes have the disks and the messages of the small cluster after a power loss, which must serve. No rule can tell the two apart.

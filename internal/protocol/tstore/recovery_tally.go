@@ -110,9 +110,13 @@ func (t *recoveryTally) hasQuorum(waivedNodes []wire.NodeID) bool {
 	if t.isVerified() && len(t.nodes) > 1 {
 		return t.replyCount >= t.majority
 	}
-	waivedCount := len(t.nodes) - t.replyCount
-	if len(excludeNodes(t.missingNodes, waivedNodes...)) > 0 {
-		if t.needsAllMembers() || len(excludeNodes(t.missingNodes, t.nodes...)) > t.spareWitnessCount {
+	waivedCount, requiredNodes := len(t.nodes)-t.replyCount, excludeNodes(t.missingNodes, waivedNodes...)
+	missingWitnessCount := len(excludeNodes(requiredNodes, t.nodes...))
+	if missingWitnessCount > t.spareWitnessCount {
+		return false
+	}
+	if lacksMember := len(requiredNodes) > missingWitnessCount; lacksMember {
+		if t.needsAllMembers() {
 			return false
 		}
 		waivedNodes, waivedCount = nil, 0
