@@ -14,7 +14,7 @@
 **When to switch.** The first plan skipped epochs at the report of a divergence, where the group rotates anyway. A stale group that finds a contradiction within itself would then supersede the true history, which a higher epoch now protects.
 So only an administrator's decision starts a switch. The leader withholds the acknowledgement, and the switch commits it.
 
-**How the group knows.** The marker of a waiver travels in the fence set, which programs of format 7 already pass on. From the seal on, the gap between the epochs is the record, so no crash forgets the second step.
+**How the group knows.** The marker of a waiver travels in the fence set, which programs of format 7 already pass on, and [each member stores it](bug-restart-cancels-generation-switch.md). From the seal on, the gap between the epochs is the record, so no crash forgets the second step.
 A bare majority cannot form an ordinary successor, so silent members stay members, as one already could in a cluster of 3.
 
 **A second report.** A node keeps its differing log until it sees the acknowledgement, for which it polled every 2 s. A restart in between closed the shard again, which `TestUpgrade_DivergenceIsFoundBetweenPrograms` showed once the switch had moved its timing.
@@ -29,5 +29,6 @@ The epochs in references take 4 bytes instead of 1 or 2.
 - A leader that still runs the previous program does not switch.
 - A seal that was already in the log at the waiver may commit first. Its successor then switches only if it needs the waiver too, as it does below 10 nodes.
 - A delayed copy of a lost write without an ID is not refused, as it is after a reset.
+- A waiver of the system shard can [lose the record of a fast clock](bug-waiver-keeps-fast-write-id.md), which a test shows.
 - A restore that was running keeps its generation, and may have lost keys. Repeat it.
 - The catalog does not record the new generation, which is the clock's. A later reset takes a greater one from its own clock.

@@ -106,6 +106,8 @@ type Disk interface {
 	IsNearlyFull() bool
 	// HasSpaceFor reports that a write of byteCount bytes leaves space for logs and for a compaction.
 	HasSpaceFor(byteCount int) bool
+	// FitsInFreeSpace reports that a write of byteCount bytes succeeds, although it may leave no such space.
+	FitsInFreeSpace(byteCount int) bool
 }
 
 // SpaceLevel compares the free space of a Disk with its reserve, which is for logs and for freeing space.

@@ -28,6 +28,7 @@ const (
 	pieceSuffix      = 'c'
 	entrySuffix      = 'e'
 	hardStateSuffix  = 'h'
+	waiverSuffix     = 'w'
 	endSuffix        = 'z'
 	groupPrefixSize  = 11
 )
@@ -59,6 +60,7 @@ type raftLog struct {
 
 	// The remaining fields include the writes that are not synced yet.
 	hardState        wire.HardState
+	hasWaiver        bool
 	writtenIndex     uint64
 	entryBytes       int
 	snapshotBytes    int
@@ -238,12 +240,24 @@ func (l *raftLog) writeEntries(message *pb.Message, base *index.State, mutations
 		if l.appendStorage(entries); len(entries) > 0 && l.last.Term == term {
 			l.acknowledged = l.last
 		}
-		callbacks := l.pendingCallbacks[0]
-		l.pendingCallbacks = l.pendingCallbacks[1:]
-		for _, callback := range callbacks {
-			callback()
-		}
+		l.runPendingCallbacks()
 	})
+}
+
+// runPendingCallbacks must be called when the oldest write of pendingCallbacks is synced.
+func (l *raftLog) runPendingCallbacks() {
+	callbacks := l.pendingCallbacks[0]
+	l.pendingCallbacks = l.pendingCallbacks[1:]
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+// writeWaiver stores the key with waiverSuffix, and runAfterSync waits for it. Programs of format 7 skip that key, and
+// delete it with the group.
+func (l *raftLog) writeWaiver(onDurable func()) {
+	l.hasWaiver, l.pendingCallbacks = true, append(l.pendingCallbacks, []func(){onDurable})
+	l.writeToDisk([]env.Mutation{{Key: l.getKey(waiverSuffix), Value: wire.EncodeDiskRecord(&wire.HardState{})}}, l.runPendingCallbacks)
 }
 
 func (l *raftLog) getHardStateMutation() env.Mutation {
@@ -346,6 +360,8 @@ func (l *raftLog) loadRecord(key, value []byte) error {
 		}
 		l.appendStorage([]*pb.Entry{encodeEntry(entry)})
 		l.entryBytes += len(value)
+	case waiverSuffix:
+		l.hasWaiver = true
 	case hardStateSuffix:
 		err := wire.DecodeDiskRecord(value, &l.hardState)
 		l.applied = l.hardState.Applied

@@ -112,6 +112,8 @@ type membershipLoad interface {
 	GetGroupCount() int
 	// estimateStateSizes returns the bytes of each shard's states on the disk.
 	estimateStateSizes() map[wire.ShardID]int
+	// hasWaiver reports that this node is a member of the current group of shard, which a waiver has closed.
+	hasWaiver(shard wire.ShardID) bool
 }
 
 // probeServer decides whether this node accepts a further membership.
@@ -136,7 +138,7 @@ func (p *probeServer) handleProbe(caller rpc.Caller, request *wire.ProbeRequest)
 	}
 	level := p.endpoint.Disk.GetSpaceLevel()
 	switch isDiskFull := level != env.SpaceSufficient; {
-	case level == env.SpaceExhausted, level == env.SpaceVeryLow && !p.mayUseLastSpace(request):
+	case level >= env.SpaceVeryLow && !p.mayUseLastSpace(request, level):
 		caller.Refuse(wire.RefusalDiskFull)
 	case !isDiskFull && p.endpoint.Disk.IsOverloaded():
 		caller.Refuse(wire.RefusalOverloaded)
@@ -151,13 +153,18 @@ func (p *probeServer) handleProbe(caller rpc.Caller, request *wire.ProbeRequest)
 }
 
 // mayUseLastSpace reports that no other node can take this one's role in the group that sent request.
-func (p *probeServer) mayUseLastSpace(request *wire.ProbeRequest) bool {
-	return request.IsForZone || request.IsRequiredMember && p.hasSpaceForSuccessors()
+// After a waiver, the shard is closed until it rotates, so the successor may also use the space of compactions.
+func (p *probeServer) mayUseLastSpace(request *wire.ProbeRequest, level env.SpaceLevel) bool {
+	disk := p.endpoint.Disk
+	if request.IsRequiredMember && p.load.hasWaiver(request.Shard) && disk.FitsInFreeSpace(p.estimateSuccessorBytes()) {
+		return true
+	}
+	return level != env.SpaceExhausted && (request.IsForZone || request.IsRequiredMember && disk.HasSpaceFor(p.estimateSuccessorBytes()))
 }
 
-// hasSpaceForSuccessors reports that the disk can take a further state of every group that has or needs this node,
+// estimateSuccessorBytes returns the size of a further state of every group that has or needs this node,
 // because all may rotate at once.
-func (p *probeServer) hasSpaceForSuccessors() bool {
+func (p *probeServer) estimateSuccessorBytes() int {
 	byteCount, localSizes := 0, p.load.estimateStateSizes()
 	for _, size := range localSizes {
 		byteCount += size
@@ -165,7 +172,7 @@ func (p *probeServer) hasSpaceForSuccessors() bool {
 	for shard, size := range p.stateSizes {
 		byteCount += max(0, size-localSizes[shard])
 	}
-	return p.endpoint.Disk.HasSpaceFor(byteCount)
+	return byteCount
 }
 
 // reserveMembership reports whether this node is below its limit of groups, and if so counts one more

@@ -31,7 +31,7 @@ const (
 const (
 	// unverifiedMarker means that the group has recovered from disks alone.
 	unverifiedMarker wire.Incarnation = 0
-	// waiverMarker means that a member has recovered without a reply that it needed.
+	// waiverMarker means that a member has recovered without a reply that it needed. Only this marker is stored.
 	waiverMarker wire.Incarnation = 2
 )
 
@@ -93,6 +93,9 @@ type recovery struct {
 func (r *recovery) open() {
 	r.isRecovering = r.descriptor.Members[r.selfIndex].Incarnation != r.endpoint.Incarnation
 	r.hasRestarted = r.isRecovering
+	if r.log.hasWaiver {
+		r.fenceSet = []wire.Incarnation{waiverMarker}
+	}
 	r.postponeRounds()
 	if isFirstGroup := r.address.Epoch == 1 || r.descriptor.IsReset(); isFirstGroup && r.raft.term == 0 {
 		r.startAt = r.openedAt + genesisTimeout + r.endpoint.DrawDuration(genesisTimeout)
@@ -157,7 +160,7 @@ func (r *recovery) hasRunningLeader() bool {
 	return r.hasLeaderContact && r.endpoint.Clock.Now() < r.leaderContactAt+recoveryTimeout
 }
 
-// waiveNodes waives only those of nodes that the member is waiting for now. A waiver is held in memory and in
+// waiveNodes waives only those of nodes that the member is waiting for now. waivedNodes is held in memory and in
 // one group, so it never covers a later restart.
 func (r *recovery) waiveNodes(nodes []wire.NodeID) {
 	for _, node := range excludeNodes(r.awaitedNodes, r.waivedNodes...) {
@@ -335,6 +338,10 @@ func (r *recovery) mergeFenceSet(incarnations ...wire.Incarnation) {
 		return
 	}
 	r.fenceSet = merged
+	// The entry of the next leader outranks the waived members' logs, so a restart must not cancel the generation switch.
+	if r.hasWaiver() && !r.log.hasWaiver && !r.isRetired {
+		r.log.writeWaiver(r.raft.scheduleReady)
+	}
 	if r.raft.role == raft.StateCandidate {
 		r.raft.raiseTerm(r.raft.term + 1)
 	}

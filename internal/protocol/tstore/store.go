@@ -247,6 +247,10 @@ func (s *Store) estimateStateSizes() map[wire.ShardID]int {
 	return sizes
 }
 
+func (s *Store) hasWaiver(shard wire.ShardID) bool {
+	return slices.ContainsFunc(s.groups, func(g *group) bool { return g.address.Shard == shard && !g.isRetired && g.recovery.hasWaiver() })
+}
+
 // GetLedState returns the state of shard if this node leads its current group, and otherwise nil.
 func (s *Store) GetLedState(shard wire.ShardID) *index.State {
 	if g := s.findGroup(s.directory.GetDescriptor(shard).Group); g != nil && g.raft.isLeader() {

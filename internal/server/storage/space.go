@@ -19,7 +19,9 @@ const (
 	// veryLowDivisor is the inverse of the share of the reserve below which free space is very low.
 	veryLowDivisor = 4
 	// exhaustedBytes, or that share if it is less, is the free space that compactions leave to Raft logs.
-	exhaustedBytes    = 8 << 20
+	exhaustedBytes = 8 << 20
+	// minRemainingBytes is the free space that FitsInFreeSpace leaves to Raft logs.
+	minRemainingBytes = 2 << 20
 	freeSpaceInterval = time.Second
 )
 
@@ -128,9 +130,18 @@ func (s *Store) IsNearlyFull() bool {
 // HasSpaceFor implements env.Disk.
 func (s *Store) HasSpaceFor(byteCount int) bool { return s.freeSpace.hasSpaceFor(byteCount) }
 
+// FitsInFreeSpace implements env.Disk.
+func (s *Store) FitsInFreeSpace(byteCount int) bool {
+	return s.freeSpace.leavesFreeBytes(byteCount, minRemainingBytes)
+}
+
 func (m *freeSpaceMonitor) hasSpaceFor(byteCount int) bool {
+	return m.leavesFreeBytes(byteCount, 2*exhaustedBytes)
+}
+
+func (m *freeSpaceMonitor) leavesFreeBytes(byteCount int, remainingBytes uint64) bool {
 	usage := m.usage.Load()
-	return usage == nil || usage.AvailBytes >= 2*uint64(max(0, m.pendingBytes.Load())+int64(byteCount))+2*exhaustedBytes
+	return usage == nil || usage.AvailBytes >= 2*uint64(max(0, m.pendingBytes.Load())+int64(byteCount))+remainingBytes
 }
 
 // GetSpaceLevel implements env.Disk.

@@ -39,6 +39,8 @@ type Disk struct {
 	MaxPendingWriteCount int
 	// SpaceLevel is the result of env.Disk.GetSpaceLevel. Low space also overloads the disk.
 	SpaceLevel env.SpaceLevel
+	// HasNoFreeBytes makes env.Disk.FitsInFreeSpace false while SpaceLevel is SpaceExhausted.
+	HasNoFreeBytes bool
 	// IsNearlyFull is the result of env.Disk.IsNearlyFull while SpaceLevel is SpaceSufficient.
 	IsNearlyFull bool
 	// ShouldFailSync makes the next sync fail, which crashes the process and resets the field.
@@ -201,6 +203,10 @@ func (h *diskHandle) IsQueueFull() bool {
 func (h *diskHandle) GetSpaceLevel() env.SpaceLevel { return h.disk.SpaceLevel }
 
 func (h *diskHandle) HasSpaceFor(int) bool { return h.disk.SpaceLevel != env.SpaceExhausted }
+
+func (h *diskHandle) FitsInFreeSpace(byteCount int) bool {
+	return h.HasSpaceFor(byteCount) || !h.disk.HasNoFreeBytes
+}
 
 func (h *diskHandle) IsNearlyFull() bool {
 	return h.disk.IsNearlyFull || h.disk.SpaceLevel != env.SpaceSufficient
