@@ -1,0 +1,42 @@
+package admin
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// tokenListBackend answers only GetCatalog.
+type tokenListBackend struct {
+	api.Operations
+	tokens []wire.Token
+}
+
+func (backend tokenListBackend) Submit(task func(api.Operations)) { task(backend) }
+
+func (backend tokenListBackend) GetCatalog(_ bool, done func(api.Catalog, error)) {
+	done(api.Catalog{Tokens: slices.Values(backend.tokens)}, nil)
+}
+
+func TestListingOfOneTokenDoesNotCopyTheCatalog(t *testing.T) {
+	const tokenCount, maxAllocatedBytes = 40_000, 1 << 20
+	actor := wire.Token{Roles: wire.RoleAdmin, Prefix: "newsroom/"}
+	tokens := append(slices.Repeat([]wire.Token{{Roles: wire.RoleWrite, Prefix: "other/"}}, tokenCount), actor)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	list, err := (&Service{Backend: tokenListBackend{tokens: tokens}}).ListTokens(t.Context(), actor)
+	runtime.ReadMemStats(&after)
+	if err != nil || len(list.Tokens) != 1 {
+		t.Fatalf("listed %d tokens with error %v, expected 1", len(list.Tokens), err)
+	}
+	var violation error
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > maxAllocatedBytes {
+		violation = fmt.Errorf("the listing of 1 of %d tokens allocated %d bytes", len(tokens), allocatedBytes)
+	}
+	knownbug.ExpectFailure(t, "bug-token-catalog-exceeds-memory-limit", violation)
+}
