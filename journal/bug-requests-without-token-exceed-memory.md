@@ -7,7 +7,7 @@ Fixed. Found by an independent test of crashes (`header_fields_exceed_memory_lim
 **Fix.** A header has at most 100 fields, and the parser drops its memory at any error. A batch charges its encoded response beyond 4 KiB to its client. The guard runs whenever a connection starts to wait for its client.
 The first version charged only values, and 32 long keys of backslashes still reached 266 MiB.
 
-An independent test then reached 340 MiB within both limits, because fasthttp keeps a buffer for each field index between requests. A parser now drops its buffers after 16 KiB of headers (`TestParserKeepsFewBuffersOfEarlierHeaders`).
+An independent test then reached 340 MiB within both limits, because fasthttp keeps a buffer for each field index between requests. A parser now drops its buffers after 16 KiB of headers. A second test did the same with trailer fields and a token, so it also drops them after a chunked body (`TestParserKeepsFewBuffersOfEarlierHeaders`).
 
 **Measurement.** Peak resident sizes with 6,000 connections, from one address and from 6,000, in one run each:
 

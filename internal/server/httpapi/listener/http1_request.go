@@ -87,6 +87,10 @@ func (parser *http1Parser) readRequest() error {
 // openBody waits for one byte of a body of known length. The rest is read only once the handler has checked the token.
 func (parser *http1Parser) openBody() (io.Reader, error) {
 	const prefetchSize, parsesMultipartForm = 1, false
+	if parser.request.ContentLength < 0 {
+		// A chunked body may end with trailer fields.
+		parser.parsedSize += maxParsedSize
+	}
 	parser.parsed.ResetBody()
 	err := parser.parsed.ContinueReadBodyStream(parser.reader, prefetchSize, parsesMultipartForm)
 	return parser.parsed.BodyStream(), err

@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"io"
 	"runtime"
 	"strings"
 	"testing"
@@ -16,21 +17,37 @@ func getLiveHeapSize() int {
 // Each request has its long field at another index.
 func TestParserKeepsFewBuffersOfEarlierHeaders(t *testing.T) {
 	const parserCount, requestCount, maxSize = 200, 95, 2 * memoryPerConnection
-	var input strings.Builder
-	for index := range requestCount {
-		input.WriteString("GET / HTTP/1.1\r\nHost: test\r\n" + strings.Repeat("a:\r\n", index) + "b:" + strings.Repeat("x", 7000) + "\r\n\r\n")
-	}
-	parsers, sizeBefore := make([]*http1Parser, parserCount), getLiveHeapSize()
-	for index := range parsers {
-		parsers[index] = acquireHTTP1Parser(strings.NewReader(input.String()))
-		for range requestCount {
-			if err := parsers[index].readRequest(); err != nil {
-				t.Fatal(err)
+	for name, start := range map[string]string{
+		"header":  "GET / HTTP/1.1\r\nHost: test\r\n",
+		"trailer": "POST / HTTP/1.1\r\nHost: test\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n",
+	} {
+		var input strings.Builder
+		for index := range requestCount {
+			input.WriteString(start + strings.Repeat("a:\r\n", index) + "b:" + strings.Repeat("x", 7000) + "\r\n\r\n")
+		}
+		parsers, sizeBefore := make([]*http1Parser, parserCount), getLiveHeapSize()
+		for index := range parsers {
+			parsers[index] = acquireHTTP1Parser(strings.NewReader(input.String()))
+			for range requestCount {
+				readWholeRequest(t, parsers[index])
 			}
 		}
+		if size := (getLiveHeapSize() - sizeBefore) / parserCount; size > maxSize {
+			t.Errorf("with long %s fields, a parser holds %d bytes, expected at most %d", name, size, maxSize)
+		}
+		runtime.KeepAlive(parsers)
 	}
-	if size := (getLiveHeapSize() - sizeBefore) / parserCount; size > maxSize {
-		t.Errorf("a parser holds %d bytes, expected at most %d", size, maxSize)
+}
+
+func readWholeRequest(t *testing.T, parser *http1Parser) {
+	err := parser.readRequest()
+	if err == nil && parser.request.ContentLength != 0 {
+		var body io.Reader
+		if body, err = parser.openBody(); err == nil {
+			_, err = io.Copy(io.Discard, body)
+		}
 	}
-	runtime.KeepAlive(parsers)
+	if err != nil {
+		t.Fatal(err)
+	}
 }
