@@ -23,7 +23,7 @@ A restore of all shards keeps the same record in its restore record, because clo
 | Its size and time | A new download of the same content would be a new job, and a pipe has neither. |
 | Its digest | It needs the whole input, and an import must start before it reads. |
 | The size and time at the start, and then the digest | A copy had another time, so it was a new job until the digest was recorded. |
-| The size and both ends at the start, and then the digest | Chosen. A process that finds its digest in another run ends its own, and continues that one. |
+| The size and both ends at the start, and then the digest | Chosen. A process that finds its digest in another run ends its own, and continues that one. The sample [selects only a run without a digest](bug-job-matched-too-early.md). |
 
 `--job NAME` asks for a new job. A flag such as `--again` was rejected, because its own repetition would erase writes.
 

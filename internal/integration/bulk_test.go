@@ -168,9 +168,10 @@ func TestResumedImportKeepsLaterWritesAndIsRefusedAfterRestore(t *testing.T) {
 	cluster.requireRun(0, "", "backup", "restore", path, "--overwrite")
 	cluster.requireRun(1, "a restore has changed keys", "import", input, "--checkpoint", cluster.getPath("checkpoint"))
 	requireNoError(t, os.Remove(cluster.getPath("checkpoint")))
-	cluster.interruptCommand("import", input)
+	cluster.requireRun(1, "add --job with a new name", "import", input)
+	cluster.interruptCommand("import", input, "--job", "second")
 	cluster.requireRun(0, "", "put", "k99", "revoked")
-	cluster.requireRun(0, "Skipped 1 keys that were written", "import", input, "--checkpoint", cluster.getPath("checkpoint"))
+	cluster.requireRun(0, "Skipped 1 keys that were written", "import", input, "--job", "second", "--checkpoint", cluster.getPath("checkpoint"))
 	values["k99"] = "revoked"
 	cluster.requireContent(values)
 }

@@ -60,11 +60,16 @@ func (last LastRestore) Complete(ctx context.Context, cluster bulk.Cluster) (Res
 	if err != nil {
 		return totals, err
 	}
-	if last.run.Phase == wire.RestoreEnded && !slices.ContainsFunc(states, isRestoring) {
-		if slices.ContainsFunc(states, func(state client.RestoreState) bool { return state.Generation > last.run.Generation }) {
-			return totals, last.Job.NewRepetitionError(time.Now(), "a shard has been reset or recovered since, and may have lost its keys")
+	// If every shard is open, the earlier process may have succeeded, whether or not it has recorded wire.RestoreEnded.
+	var refusal error
+	if !slices.ContainsFunc(states, isRestoring) {
+		result := last.newRepetitionError(ctx, cluster, states)
+		if last.run.Phase == wire.RestoreEnded {
+			return totals, result
 		}
-		return totals, cluster.NewRepetitionError(ctx, last.Job)
+		if _, isComplete := errors.AsType[bulk.CompleteJobError](result); !isComplete {
+			refusal = result
+		}
 	}
 	if _, err := openShards(ctx, cluster, func(_ int, generation uint64) bool { return generation <= last.run.Generation }); err != nil {
 		return totals, err
@@ -73,11 +78,19 @@ func (last LastRestore) Complete(ctx context.Context, cluster bulk.Cluster) (Res
 		// The ended run must have the flag, or the repetition of this command would be a new job. A node of format 7 refuses that.
 		run.ID = overwriteRunPrefix + run.ID
 		if !errors.Is(commitPhase(context.WithoutCancel(ctx), cluster, run, wire.RestoreEnded), publicapi.ErrPreconditionFailed) {
-			return totals, nil
+			return totals, refusal
 		}
 	}
 	endRun(ctx, cluster, last.run)
-	return totals, nil
+	return totals, refusal
+}
+
+// newRepetitionError returns the result of repeating the restore while the shards, which have states, are all open.
+func (last LastRestore) newRepetitionError(ctx context.Context, cluster bulk.Cluster, states []client.RestoreState) error {
+	if slices.ContainsFunc(states, func(state client.RestoreState) bool { return state.Generation > last.run.Generation }) {
+		return last.Job.NewRepetitionError(time.Now(), "a shard has been reset or recovered since, and may have lost its keys")
+	}
+	return cluster.NewRepetitionError(ctx, last.Job)
 }
 
 // endRun follows the opening of every shard. The restore is complete also if it fails.

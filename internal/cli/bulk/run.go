@@ -100,8 +100,11 @@ func (cluster Cluster) OpenRun(ctx context.Context, options RunOptions) (*Run, e
 		listed, _ := run.known.findID(checkpoint.state.ImportID)
 		run.job, run.run.ID, run.run.Fence = listed.job, checkpoint.state.ImportID, max(checkpoint.state.Fence, listed.Fence)+1
 		err = run.resumeImport(ctx, func(refusal error) error {
-			// The checkpoint keeps this refusal, so the other shards need not keep the run.
-			run.abortImport(ctx)
+			// Unlike abortImport, this keeps the record of the job, which refuses a repetition without the checkpoint.
+			_, _ = cluster.sendCleanupAction(ctx, cluster.Client.AbortImportRun, run.run) // After an error, the run expires.
+			if run.hasJob() {
+				return fmt.Errorf("%w. The same input also needs --job with a new name", checkpoint.newRefusal(refusal))
+			}
 			return checkpoint.newRefusal(refusal)
 		})
 	default:

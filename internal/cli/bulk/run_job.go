@@ -13,10 +13,11 @@ import (
 // A run with a Job is a named import whose name the cluster finds. A process selects it in two steps, because it must start
 // before it reads its input: first by the job's source, and then by the digest of what it has read.
 
-// openJob resumes the run of an earlier process with the same source, or else starts one.
+// openJob resumes the run of an earlier process with the same source, or else starts one. Unless isSourceExact, it
+// leaves a run with a digest to SelectJob, because that may be the job of another input.
 func (run *Run) openJob(ctx context.Context, isSourceExact bool) error {
 	listed, exists := run.known.findJob(func(listed listedJob) bool {
-		return listed.job.HasSameSource(run.job) && (isSourceExact || !listed.isFinished)
+		return listed.job.HasSameSource(run.job) && (isSourceExact || !listed.isFinished && listed.job.InputDigest == 0)
 	})
 	switch {
 	case !exists:

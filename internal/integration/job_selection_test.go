@@ -1,0 +1,73 @@
+package integration
+
+import (
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+)
+
+// killImportWithSameSample kills an import after it has recorded its digest. It returns the path of another input with
+// the same size and the same first and last 64 KiB, in which "a/key" has the value "right".
+func (c *bulkCluster) killImportWithSameSample() string {
+	padding := formatLines(c.T, map[string]string{"padding": strings.Repeat("x", 70<<10)})
+	writePaddedInput := func(value string) string {
+		return c.writeFile(value, padding+formatLines(c.T, map[string]string{"a/key": value})+strings.Replace(padding, "padding", "trailer", 1))
+	}
+	c.killAtRequest(func(_ url.Values, request *http.Request) bool { return isImportRequest(request) }, false, "import", writePaddedInput("wrong"))
+	return writePaddedInput("right")
+}
+
+func TestFileWithTheSampleOfAnotherJobStartsBeforeItIsRead(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	input := cluster.killImportWithSameSample()
+	// The write precedes the resumption of the other job or, without one, the recording of the digest.
+	endpoints := cluster.startInterceptingProxy(func(request *http.Request) bool {
+		action := request.URL.Query().Get("action")
+		return action == publicapi.RunResume || action == publicapi.RunRenew
+	}, func() { cluster.applyWrites(cluster.client, "a/key=later") })
+	cluster.requireRun(0, "Skipped 1 keys", "import", input, endpoints)
+	requireValue(t, cluster.Nodes[0].URL, "a/key", "later")
+}
+
+func TestFileWithTheSampleOfAnAbortedJobIsImported(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	input := cluster.killImportWithSameSample()
+	cluster.requireRun(0, "", "import", "abort", cluster.listOpenImports()[0].ID)
+	cluster.requireRun(1, "cannot be continued safely", "import", cluster.getPath("wrong"))
+	cluster.requireRun(0, "Stored 3 keys", "import", input)
+	cluster.requireNoOpenImport()
+}
+
+func TestRollbackIsNoRepetitionOfARestoreWithoutARecordedEnd(t *testing.T) {
+	t.Parallel()
+	for _, firstFlag := range []string{"--overwrite", "--overwrite=false"} {
+		cluster, values, path := startBackedUpCluster(t)
+		cluster.killAtRequest(matchParameter("phase", "4"), false, "backup", "restore", path, firstFlag)
+		cluster.requireRun(0, "", "import", cluster.writeInput("wrong", "wrong", "k1"))
+		for range 2 {
+			cluster.requireRun(1, "a later import of this token has overwritten keys", "backup", "restore", path, "--overwrite")
+		}
+		cluster.requireRun(0, "Restored", "backup", "restore", path, "--overwrite", "--job", "rollback")
+		cluster.requireContent(values)
+	}
+}
+
+func TestRefusedCheckpointKeepsTheRecordOfItsJob(t *testing.T) {
+	t.Parallel()
+	cluster, _, path := startBackedUpCluster(t)
+	arguments := []string{"import", cluster.writeInput("new", "imported", "k1"), "--checkpoint", cluster.getPath("checkpoint")}
+	cluster.killAtRequest(matchParameter("action", publicapi.RunComplete), false, arguments...)
+	cluster.requireRun(0, "", "backup", "restore", path, "--overwrite")
+	cluster.applyWrites(cluster.client, "k1=later")
+	cluster.requireRun(1, "cannot be resumed safely", arguments...)
+	requireNoError(t, os.Remove(cluster.getPath("checkpoint")))
+	cluster.requireRun(1, "cannot be continued safely", arguments...)
+	requireValue(t, cluster.Nodes[0].URL, "k1", "later")
+	cluster.requireRun(0, "Stored 1 keys", append(arguments, "--job", "second")...)
+}
