@@ -136,8 +136,10 @@ func planReview(
 	review, isTrusted := reviewTokens(catalog, actor, request)
 	isKnown := selectRevokedIDs(catalog, request.KeepTokens)
 	isKnown[GetTokenID(actor.Hash)], isKnown[format1AncestorID] = true, true
+	// A compaction drops tombstones, and an import brings none.
+	mayLackTombstones := len(catalog.Succession.Predecessors) > 0 || catalog.History != nil && catalog.History.GetCompactionVersion() != 0
 	for token := range catalog.Tokens {
-		if isTrusted[GetTokenID(token.Hash)] && catalog.History != nil && catalog.History.GetCompactionVersion() != 0 {
+		if isTrusted[GetTokenID(token.Hash)] && mayLackTombstones {
 			maps.Copy(isKnown, newIDSet(getRelatedIDs(token)))
 		}
 	}

@@ -96,20 +96,25 @@ func checkTokenSource(catalog api.Catalog, clusterID string) error {
 }
 
 // checkImportedAncestors refuses a record that names one of firstIDs, or a token that descends from one. No predecessor
-// has those, and a review would trust the record because of them.
+// has those, and a review would trust the record because of them. It skips a record that planTokenImport would not
+// store, because the cluster has that secret already.
 func checkImportedAncestors(catalog api.Catalog, firstIDs idSet, tokens []wire.Token) error {
-	isLocal := maps.Clone(firstIDs)
+	isLocal, isFinal := maps.Clone(firstIDs), map[wire.Digest]bool{}
 	for token := range catalog.Tokens { // A replacement of the first token starts a lineage of its own.
 		if firstIDs.containsAny(token.EarlierIDs.GetIDs()) {
 			maps.Copy(isLocal, newIDSet(getOwnIDs(token)))
 		}
 	}
 	for token := range catalog.Tokens {
+		isFinal[token.Hash] = !token.IsProvisional
 		if ids := getRelatedIDs(token); isLocal.containsAny(slices.Concat(ids, token.AncestorLineages.GetIDs())) {
 			maps.Copy(isLocal, newIDSet(ids))
 		}
 	}
 	for _, token := range tokens {
+		if isFinal[token.Hash] {
+			continue
+		}
 		if isLocal[token.UnnamedOrigin] || isLocal.containsAny(slices.Concat(getRelatedIDs(token), token.AncestorLineages.GetIDs())) {
 			return adminapi.ErrRefused.WithDetail("the record of token %s names a token of this cluster, so it is not from the predecessor", GetTokenID(token.Hash))
 		}
