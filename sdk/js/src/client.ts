@@ -69,14 +69,22 @@ export class Client {
     return new Watch(this.transport, keys, options);
   }
 
-  /** Like `get`, but transfers no value if `knownVersion` is current. A changed value takes a second request. */
+  /** Like `get`, but transfers no value if `knownVersion` is current. In a browser, a change takes a second request. */
   async getIfChanged(
     key: Key,
     knownVersion: bigint,
     options: CallOptions = {},
   ): Promise<Item | "not-modified" | undefined> {
-    // If-None-Match would cost a CORS preflight, Varnish refuses a 304 without that header, and a batch escapes the value.
     const expectedVersion = BigInt(formatVersion(knownVersion));
+    // CORS applies only to pages and workers, which have an origin. Node.js closes its connection after each HEAD.
+    if (!("origin" in globalThis)) {
+      const headers = { "If-None-Match": `"${expectedVersion}"` };
+      const request = { ...createReadRequest(formatKeyTarget(encodeKey(key))), headers };
+      return awaitRead(new Call(this.transport, request, options), (reply) =>
+        reply.status === 304 && reply.version === expectedVersion ? ("not-modified" as const) : decodeItem(reply),
+      );
+    }
+    // If-None-Match would cost a CORS preflight, Varnish refuses a 304 without that header, and a batch escapes the value.
     const { timeoutMs = DEFAULT_TIMEOUT_MS.read } = options;
     const deadline = performance.now() + timeoutMs;
     const metadata = await this.head(key, options);

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { inspect } from "node:util";
 import { Client } from "@jorvik-press/shiftkv";
 import {
@@ -280,7 +280,14 @@ test("an unanswered read through one URL makes at least 12 attempts within 2 s",
   assert.ok(requests.length >= 12, `${requests.length} attempts`);
 });
 
-test("getIfChanged needs no 304, which a proxy may refuse, and transfers only a changed value, unescaped", async (t) => {
+/** Defines the global that only pages and workers have. */
+function defineBrowserOrigin(t: TestContext): void {
+  Object.assign(globalThis, { origin: "https://page.test" });
+  t.after(() => Reflect.deleteProperty(globalThis, "origin"));
+}
+
+test("getIfChanged needs no 304 in a browser, and transfers only a changed value, unescaped", async (t) => {
+  defineBrowserOrigin(t);
   const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ url, method }) =>
     url.pathname === "/v1/kv" && !url.searchParams.has("known_version")
       ? createValueResponse(method === "HEAD" ? "" : "v", "7", { "Shiftkv-Size": "1" })
@@ -294,6 +301,7 @@ test("getIfChanged needs no 304, which a proxy may refuse, and transfers only a 
 });
 
 test("both requests of getIfChanged share timeoutMs", async (t) => {
+  defineBrowserOrigin(t);
   const { client, runUntilSettled } = createFakeNetwork(t, ({ method }) =>
     method === "HEAD" ? sleepFor(600).then(() => createValueResponse("")) : undefined,
   );
