@@ -15,3 +15,6 @@
 **What remains.** If the states do not fit, the shards stay closed until the operator frees space. The previous release served at once, but [repeated versions](bug-waiver-repeats-versions.md), which is worse.
 
 **Tests.** `TestWaiverOpensTheShardWithOneFullDisk`. `TestWaiverServesReadsWithoutSpaceForASecondState` is the expected failure.
+
+**Also open: an acknowledgement.** In another independent test, `full_disk_blocks_acknowledgement`, two of three disks had 6 MiB free. `cluster acknowledge-divergence` timed out, and the shard stayed closed until space was freed.
+It needs a generation switch too, but the exception above covers only a waiver. The previous release served at once. `TestAcknowledgedDivergenceServesReadsWithFullDisks` is the expected failure.

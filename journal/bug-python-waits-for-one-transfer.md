@@ -13,3 +13,6 @@ A shorter socket timeout would also free the URL, but would end an upload that i
 **Cost.** The comparisons share a slow link of the caller: 1 MiB at 2.5 Mbit/s takes 3.8 s, of which the value needs 3.4 s. A read can miss 2 s if its first three nodes are all congested or blocked.
 
 **Tests.** `TransferScheduleTest`, `test_only_url_gets_another_attempt_while_an_overdue_upload_continues` and `test_progress_of_a_medium_download_is_tracked`.
+
+**What remains.** The comparisons make a read time out that alone needs over nine tenths of its timeout. An independent test, `python_comparisons_time_out_on_slow_link`, showed that with 200 KB at 360 kbit/s. The previous release fails there too.
+`test_comparisons_keep_a_slow_download_within_its_timeout` is the expected failure. Starting no comparison near the deadline is untested, and would let one slow node delay such a read.

@@ -193,6 +193,11 @@ class TransferScheduleTest(unittest.TestCase):
     def test_download_on_a_slow_link_gets_only_two_comparisons(self) -> None:
         self.assertEqual(self.run_read(lambda _, running_count: 300_000 / running_count), (3, True))
 
+    @unittest.expectedFailure
+    def test_comparisons_keep_a_slow_download_within_its_timeout(self) -> None:
+        """A known bug: journal/bug-python-waits-for-one-transfer.md. The value alone needs 4.6 s of the 5 s."""
+        self.assertTrue(self.run_read(lambda _, running_count: 43_500 / running_count, size=200_000)[1])
+
     def test_download_that_is_about_to_end_gets_no_hedge(self) -> None:
         self.assertEqual(self.run_read(lambda *_: 1_200_000), (1, True))
 

@@ -1,0 +1,110 @@
+package sim_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// 2 founders add 10 nodes. Only joinedNodes run before the power loss, so the majority of the witnesses knows no later group.
+func TestWitnessesThatNeverRanConfirmNoOldGroup(t *testing.T) {
+	config := newConfig()
+	config.NodeCount, config.Tuning.GroupSize = 12, 12
+	f := newFixture(t, config)
+	nodes, roster := f.ListNodes(), f.Genesis.Nodes
+	founders, joinedNodes, unstartedNodes := nodes[:2], nodes[2:6], nodes[6:]
+	for _, node := range nodes {
+		f.GetMachine(node).CrashKeepingWrites(0)
+	}
+	f.Genesis.Nodes = roster[:len(founders)]
+	f.Restart(founders...)
+	f.RunFor(recoveryTimeout)
+	f.saveVia(0, f.NewPut(0, inlineSize))
+	growth := api.CatalogUpdate{AwaitFirstJoins: nodes[len(founders):]}
+	for _, node := range roster[len(founders):] {
+		node.IsDraining, node.PendingSteps = true, wire.StepJoin
+		growth.PutNodes = append(growth.PutNodes, node)
+		growth.PutInitialKeys = append(growth.PutInitialKeys, api.InitialKey{Key: node.PublicKeys[0], Node: node.ID})
+	}
+	f.Genesis.LaterNodes, f.Genesis.LaterVersion = slices.Concat(f.Genesis.Nodes, growth.PutNodes), f.updateCatalog(growth)
+	f.RunFor(recoveryTimeout)
+	rollBackDisks := f.saveDisks(founders...)
+	f.ExceedFaultBound()
+	f.Restart(joinedNodes...)
+	f.RunFor(recoveryTimeout)
+	resetScript{fixture: f}.completeJoins(joinedNodes)
+	f.rotate(2)
+	f.requireGroupSizes(len(founders) + len(joinedNodes))
+	write := f.saveVia(0, f.NewPut(0, inlineSize))
+	f.Crash(joinedNodes...)
+	rollBackDisks()
+	f.RunFor(recoveryTimeout)
+	f.requireUnavailable(0, 0)
+	f.Restart(unstartedNodes...)
+	f.RunFor(recoveryTimeout)
+	var violation error
+	if result, err := f.Get(0, 0); err == nil && !isResultOf(result, write) {
+		violation = fmt.Errorf("a read returned version %d after version %d was saved", result.Version, write.Result.Version)
+	}
+	f.DiscardHistory()
+	knownbug.ExpectFailure(t, "bug-new-witnesses-confirm-old-group", violation)
+}
+
+func TestAcknowledgedDivergenceServesReadsWithFullDisks(t *testing.T) {
+	f := startSpanningFixture(t, 3)
+	f.loseWrites(func() { f.saveVia(1, f.NewPut(1, inlineSize)) })
+	write := f.saveVia(0, f.NewPut(0, inlineSize))
+	f.Restart(2)
+	f.RunFor(recoveryTimeout)
+	f.setSpaceLevel(env.SpaceExhausted, []wire.NodeID{0, 1})
+	divergedEpoch := f.getStatus().DivergedEpoch
+	f.require(divergedEpoch != 0, "DivergedEpoch is 0")
+	acknowledgementErr := f.AcknowledgeDivergence(0, dataShard, divergedEpoch)
+	f.RunFor(recoveryTimeout)
+	var violation error
+	if _, err := f.Get(0, 0); err != nil {
+		violation = fmt.Errorf("AcknowledgeDivergence returned %w, and a read %w", acknowledgementErr, err)
+	}
+	f.setSpaceLevel(env.SpaceSufficient, f.ListNodes())
+	f.RunFor(recoveryTimeout)
+	f.requireValue(0, 0, write)
+	knownbug.ExpectFailure(t, "bug-full-disk-blocks-waiver", violation)
+}
+
+// The disk of lagging delays the switch until the power loss. waived knows that the lost write was committed.
+func TestWaivedNodeThatReturnsBeforeTheSwitchBlocksNoRecovery(t *testing.T) {
+	f := startSpanningFixture(t, 3)
+	f.saveVia(0, f.NewPut(0, inlineSize))
+	f.RunFor(time.Second)
+	emptied, lagging, waived := f.getLeader(), f.getFollowers()[0], f.getFollowers()[1]
+	f.ExceedFaultBound()
+	f.Isolate(lagging)
+	f.saveVia(emptied, f.NewPut(0, inlineSize))
+	f.RunFor(2 * time.Second)
+	f.syncDisks([]wire.NodeID{waived})
+	f.DiscardHistory()
+	f.Crash(emptied, waived)
+	f.setSpaceLevel(env.SpaceExhausted, []wire.NodeID{lagging})
+	f.GetMachine(lagging).Disk.HasNoFreeBytes = true
+	f.RunFor(time.Second)
+	f.Heal()
+	f.restartWithEmptyDisks(emptied)
+	f.RunFor(recoveryTimeout)
+	f.waiveNodes(lagging, f.Genesis.Tokens[0].Hash, waived)
+	f.requireUnavailable(lagging, 0)
+	f.Crash(emptied, lagging)
+	f.setSpaceLevel(env.SpaceSufficient, f.ListNodes())
+	f.Restart(f.ListNodes()...)
+	f.RunFor(2 * recoveryTimeout)
+	_, violation := f.GetShardStatus(lagging, dataShard)
+	if violation != nil {
+		f.requireAwaitedNodes(lagging, waived)
+	}
+	knownbug.ExpectFailure(t, "bug-diverged-node-blocks-recovery", violation)
+}
