@@ -4,6 +4,8 @@ Each `bug-*.md` file describes one bug. The other files record design decisions 
 
 Recorded histories cover [watches, the feed and the upgrade under faults](independent-check-11.md), and [restores, resets, imports and offboarding in pairs](independent-check-12.md). [Another check](independent-check-13.md) covers earlier releases, rolling upgrades, archives, successors and tokens. [A review](independent-check-15.md) covers the recovery from current members, the handover of load and the listener's newest limits.
 
+[The checks of format 8](independent-check-16.md) list their finds, the results of all scripts, and the cost for the main job. Its design decisions are [archive times](archive-times.md), [generation switch](generation-switch.md), [jobs](jobs.md), [rollback counter](rollback-counter.md), [time bounds](time-bounds.md).
+
 [Where the time goes](where-the-time-goes.md) divides the time of machines and reads at the full size, and [the handover of load](load-handover.md) keeps its generators on schedule.
 
 [The speed targets](speed-targets.md) has each target with its result and its limit. [Large machines](large-machines.md) and [the load ratio](load-ratio.md) trace two of the misses.
@@ -95,7 +97,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | disks/kb13_damaged_log_opens_silently | fixed | [damaged-log-opens-silently](bug-damaged-log-opens-silently.md) |
 | disks/kb14_kb16_minority_or_restart_stops_shards (no flag): the wait itself | impossible | [restart-stops-small-cluster](bug-restart-stops-small-cluster.md) |
 | disks/kb14_kb16_minority_or_restart_stops_shards --lost-majority | the way out is fixed; the script also expects a minority to serve, which is impossible | [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
-| disks/kb4_first_node_serves_alone | fixed; open for a cluster that an earlier release grew, while no peer reaches that node | [first-node-serves-alone](bug-first-node-serves-alone.md) |
+| disks/kb4_first_node_serves_alone | fixed; a directory of an earlier format needs a confirmation | [first-node-serves-alone](bug-first-node-serves-alone.md) |
 | disks/kb50_small_disks_stay_full | fixed | [deletes-need-much-free-space](bug-deletes-need-much-free-space.md) |
 | disks/kb53_large_write_fails_on_slow_disks | fixed; open for a rotation during the write | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md), [rotation-exceeds-write-timeout](bug-rotation-exceeds-write-timeout.md) |
 | disks/kb53_large_write_fails_on_slow_disks --delay-ms=1500 | fixed; 2 of 24 first attempts still timed out, untraced | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
@@ -124,7 +126,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB1 | fixed below 10 nodes; impossible from 10 on while every intact holder is down | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
 | KB2 | fixed for the scripted schedules, otherwise open | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
 | KB3 | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
-| KB4 | fixed; open for a cluster that an earlier release grew, while no peer reaches that node | [first-node-serves-alone](bug-first-node-serves-alone.md) |
+| KB4 | fixed; a directory of an earlier format needs a confirmation | [first-node-serves-alone](bug-first-node-serves-alone.md) |
 | KB5 | fixed | [damaged-copies-stay-unrepaired](bug-damaged-copies-stay-unrepaired.md) |
 | KB6 | fixed | [late-reference-lists-missing-copy](bug-late-reference-lists-missing-copy.md) |
 | KB7 | fixed; a disk that ignores fsync: impossible | [running-node-ignores-overwritten-files](bug-running-node-ignores-overwritten-files.md) |
@@ -149,7 +151,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB26 | fixed, by [recorded cutoffs](recorded-cutoffs.md) | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md), [unobserved-clock-step](bug-unobserved-clock-step.md) |
 | KB27 | fixed; impossible for a single URL with no ID | [unbound-client](bug-unbound-client.md) |
 | KB28 | fixed | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
-| KB29 | impossible | [copied-token-survives-offboard](bug-copied-token-survives-offboard.md) |
+| KB29 | fixed | [copied-token-survives-offboard](bug-copied-token-survives-offboard.md) |
 | KB30 | fixed | [token-descendants-survive](bug-token-descendants-survive.md) |
 | KB31 | fixed | [expired-token-before-cluster-time](bug-expired-token-before-cluster-time.md) |
 | KB32 | fixed | [stale-node-answers-revoked-token](bug-stale-node-answers-revoked-token.md) |
@@ -167,7 +169,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB44 | fixed | [stale-node-answers-revoked-token](bug-stale-node-answers-revoked-token.md) |
 | KB45 | fixed | [token-descendants-survive](bug-token-descendants-survive.md) |
 | KB46 | fixed: each token keeps a fair share of the bounded log | [audit-log-eviction](bug-audit-log-eviction.md) |
-| KB47 | open (needs a feature) | [forged-backup](bug-forged-backup.md) |
+| KB47 | fixed | [forged-backup](bug-forged-backup.md) |
 | KB48 | fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
 | KB49 | impossible (by argument; not traced per seed) | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
 | KB50 | fixed | [deletes-need-much-free-space](bug-deletes-need-much-free-space.md) |
@@ -497,7 +499,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A node's slow clock delayed every later restore of a shard | fixed | [slow-clock-records-lead](bug-slow-clock-records-lead.md) |
 | A node's fast clock let a write take effect twice across a reset | fixed | [fast-clock-hides-lead](bug-fast-clock-hides-lead.md) |
 | After the loss of a leader, reads of its last writes wait for slow syncs | open | [silent-leader-on-slow-disks](bug-silent-leader-on-slow-disks.md) |
-| An added node's old key is accepted until it runs | open | [added-node-has-old-key](bug-added-node-has-old-key.md) |
+| An added node's old key is accepted until it runs | fixed from format 8 on | [added-node-has-old-key](bug-added-node-has-old-key.md) |
 | Restarts on slow disks stop the rotation | open | [restarts-on-slow-disks-stop-rotation](bug-restarts-on-slow-disks-stop-rotation.md) |
 | A resolution at a token's quota fails other tokens' old writes | open | [resolution-fails-other-tokens-writes](bug-resolution-fails-other-tokens-writes.md) |
 | A dropped administrative request waits for its timeout | open | [dropped-admin-request-waits](bug-dropped-admin-request-waits.md) |
@@ -523,4 +525,133 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | An undo revived a key that its owner had deleted | fixed | [undo-reverts-identical-write](bug-undo-reverts-identical-write.md) |
 | Maintenance traffic exceeds the limit of A6 | open | [maintenance-exceeds-limit](bug-maintenance-exceeds-limit.md) |
 | A relayout did not move the change feed | fixed | [feed-stays-at-known-holders](bug-feed-stays-at-known-holders.md) |
-| A batch stops the last reachable holders while nodes are absent | open, in part fixed | [batch-stops-last-copies](bug-batch-stops-last-copies.md) |
+| A batch stops the last reachable holders while nodes are absent | fixed from format 8 on | [batch-stops-last-copies](bug-batch-stops-last-copies.md) |
+
+## Finds since baf784b5
+
+"Open" means that the README or docs/known-issues.md has a row for the bug or for a remainder of it.
+
+| Find | State | File |
+|---|---|---|
+| A watch was current before an added key's state | fixed | [added-key-is-current](bug-added-key-is-current.md) |
+| One administrative request exceeds `memory_limit` | open | [admin-request-exceeds-memory-limit](bug-admin-request-exceeds-memory-limit.md) |
+| `ok-to-stop` counted damaged copies | fixed | [approval-counts-damaged-copies](bug-approval-counts-damaged-copies.md) |
+| The newest state of an archive could be half of a restore | fixed | [archive-ends-during-restore](bug-archive-ends-during-restore.md) |
+| The archive stored clock readings unchecked, and pruned and restored by them | fixed | [archive-stores-wrong-times](bug-archive-stores-wrong-times.md) |
+| The archive deleted and claimed files on the evidence of its manifest alone | fixed | [archive-trusts-unverified-files](bug-archive-trusts-unverified-files.md) |
+| `audit --since` could exit with 0 although entries of that period were evicted | fixed | [audit-overstates-coverage](bug-audit-overstates-coverage.md) |
+| The Back button showed old values | fixed | [back-button-shows-old-value](bug-back-button-shows-old-value.md) |
+| One member with a bad link made a group count as probed | fixed | [bad-member-counts-as-probing](bug-bad-member-counts-as-probing.md) |
+| `shiftkv watch` stayed current while its output was blocked | fixed | [blocked-watch-output](bug-blocked-watch-output.md) |
+| A certificate error made a running node look stopped | fixed | [certificate-error-hides-running-node](bug-certificate-error-hides-running-node.md) |
+| The cursor of `shiftkv changes` passed lines that no consumer got (partly open) | open | [changes-cursor-passes-output](bug-changes-cursor-passes-output.md) |
+| A client forgot its successor | fixed | [client-forgets-successor](bug-client-forgets-successor.md) |
+| One dead node and 2 s of skew blocked a replacement and an offboarding | fixed | [clock-skew-blocks-replacement](bug-clock-skew-blocks-replacement.md) |
+| One step of a clock stopped a cluster that had a node down | fixed | [clock-step-stops-cluster](bug-clock-step-stops-cluster.md) |
+| A successor that awaited the retirement could not restore a shard | fixed | [closed-successor-cannot-restore-shard](bug-closed-successor-cannot-restore-shard.md) |
+| An undo exited with 0 while damage remained | fixed | [complete-undo-leaves-damage](bug-complete-undo-leaves-damage.md) |
+| A copied lease makes intact disks old | open | [copied-lease-retires-intact-disks](bug-copied-lease-retires-intact-disks.md) |
+| Correcting a stopped node's zone turned its URL back to http | fixed | [correction-reverts-https](bug-correction-reverts-https.md) |
+| A delayed first publication brings back a deleted manifest | open | [delayed-publication-undoes-deletion](bug-delayed-publication-undoes-deletion.md) |
+| A delayed request made a watch flap for 30 minutes | fixed | [delayed-watch-request-flaps](bug-delayed-watch-request-flaps.md) |
+| A shard waits for a waived node that runs | open | [diverged-node-blocks-recovery](bug-diverged-node-blocks-recovery.md) |
+| A backward step during the follower's downtime backdates changes | open | [downtime-step-backdates-changes](bug-downtime-step-backdates-changes.md) |
+| A drain could leave one copy | fixed | [drain-leaves-one-copy](bug-drain-leaves-one-copy.md) |
+| An EventSource kept a deleted value | fixed | [event-source-keeps-deleted-value](bug-event-source-keeps-deleted-value.md) |
+| An ID was reported as expired before the first floor was lowered | fixed | [expired-id-below-first-floor](bug-expired-id-below-first-floor.md) |
+| The command that `offboard` printed hid a node's old key | fixed | [exposure-ends-incomplete-offboarding](bug-exposure-ends-incomplete-offboarding.md) |
+| Fast overwrites dropped a shard's whole feed | fixed | [fast-overwrites-expire-feed](bug-fast-overwrites-expire-feed.md) |
+| Three nearly full disks cut the feed's retention | fixed | [few-low-disks-expire-feed](bug-few-low-disks-expire-feed.md) |
+| `import finish` cannot see the parts of the previous release | open | [finish-misses-old-parts](bug-finish-misses-old-parts.md) |
+| A blocked log stopped the follower | fixed | [follower-blocked-by-log](bug-follower-blocked-by-log.md) |
+| A repetition that finds no record is a new job | open | [forgotten-job](bug-forgotten-job.md) |
+| The first nodes of a grown cluster served old values | open | [founders-serve-old-values](bug-founders-serve-old-values.md) |
+| One full disk kept every shard closed after a waiver | open | [full-disk-blocks-waiver](bug-full-disk-blocks-waiver.md) |
+| A full shard turns `failed` into `expired` early | open | [full-shard-forgets-failed-outcome](bug-full-shard-forgets-failed-outcome.md) |
+| During a growth, one blocked added node stopped all shards | fixed | [growth-waits-for-every-witness](bug-growth-waits-for-every-witness.md) |
+| A hung disk blocks `/metrics` | open | [hung-disk-blocks-metrics](bug-hung-disk-blocks-metrics.md) |
+| A token import escaped an offboarding | open | [import-escapes-offboarding](bug-import-escapes-offboarding.md) |
+| An import looked complete without its keys | fixed | [incomplete-import-succeeds](bug-incomplete-import-succeeds.md) |
+| JavaScript reads failed behind Varnish and Apache | fixed | [javascript-reads-fail-behind-proxies](bug-javascript-reads-fail-behind-proxies.md) |
+| A command trusted a partial match of its job | fixed | [job-matched-too-early](bug-job-matched-too-early.md) |
+| A repetition trusted a missing or partial record | fixed | [job-without-evidence](bug-job-without-evidence.md) |
+| A killed import of another token hides keys from the next | open | [killed-import-of-another-token](bug-killed-import-of-another-token.md) |
+| A late deletion could remove a refilled copy | fixed | [late-deletion-after-refill](bug-late-deletion-after-refill.md) |
+| A repeated PUT could delete every copy of its value | fixed | [late-release-deletes-value](bug-late-release-deletes-value.md) |
+| A slow local clock, or a restart after a backward step, backdated archived changes | fixed | [local-clock-backdates-changes](bug-local-clock-backdates-changes.md) |
+| A lost disk leaves the feed's superseded values on the other disks | open | [lost-disk-leaks-feed-space](bug-lost-disk-leaks-feed-space.md) |
+| `node remove --lost-shard` fails at a node of the previous release | open | [lost-shard-removal-needs-upgraded-node](bug-lost-shard-removal-needs-upgraded-node.md) |
+| Above 37 nodes, a minority of wrong clocks set the cluster time | fixed | [minority-of-clocks-sets-time](bug-minority-of-clocks-sets-time.md) |
+| A move replaced a load balancer's URL | fixed | [move-replaces-plain-urls](bug-move-replaces-plain-urls.md) |
+| `offboard` listed no decision for a node that was moved with `peer_addresses` | fixed | [moved-node-escapes-offboarding](bug-moved-node-escapes-offboarding.md) |
+| A new cursor omitted the changes of a shard that did not answer | fixed | [new-cursor-skips-shard](bug-new-cursor-skips-shard.md) |
+| Added nodes that have never run confirm an old group | open | [new-witnesses-confirm-old-group](bug-new-witnesses-confirm-old-group.md) |
+| A noticed overwrite of a doublewrite file lost the writes before it | fixed | [noticed-overwrite-loses-writes](bug-noticed-overwrite-loses-writes.md) |
+| `ok-to-stop` approves running nodes behind a broken link | open | [ok-to-stop-trusts-one-view](bug-ok-to-stop-trusts-one-view.md) |
+| A node was ready before its refill, and the feed's refill skipped what it could not reach | fixed | [old-disk-ready-before-refill](bug-old-disk-ready-before-refill.md) |
+| One address of its list captures a client | open | [one-address-captures-client](bug-one-address-captures-client.md) |
+| One token can take all room for late results | open | [one-token-takes-late-results](bug-one-token-takes-late-results.md) |
+| An overwritten doublewrite file went unnoticed | fixed | [overwritten-doublewrite-file](bug-overwritten-doublewrite-file.md) |
+| Revoking one's own stolen ID spared what the thief had created | fixed | [own-earlier-id-spares-descendants](bug-own-earlier-id-spares-descendants.md) |
+| `shiftkv changes` lost a change after a partial line in a pipe | fixed | [partial-line-in-pipe](bug-partial-line-in-pipe.md) |
+| A proxy can turn a write into a different, valid one | open | [plain-write-behind-proxy](bug-plain-write-behind-proxy.md) |
+| The playbook does not start stopped nodes that a group needs | open | [playbook-never-starts-stopped-nodes](bug-playbook-never-starts-stopped-nodes.md) |
+| The playbook does not restart an unready node first | open | [playbook-skips-unready-node](bug-playbook-skips-unready-node.md) |
+| A PUT with no length header stored an empty value | fixed | [put-without-length](bug-put-without-length.md) |
+| A Python client with plain URLs stayed slow after a move | fixed | [python-client-slow-after-move](bug-python-client-slow-after-move.md) |
+| Python's large transfers failed on slow links | fixed | [python-large-transfers](bug-python-large-transfers.md) |
+| The thread limit ended a Python watch | fixed | [python-thread-limit](bug-python-thread-limit.md) |
+| The Python client waited for one slow or lost transfer | open | [python-waits-for-one-transfer](bug-python-waits-for-one-transfer.md) |
+| The key removal kept a stolen key, and the shell recipe signed changed text | fixed | [recipes-accept-bad-input](bug-recipes-accept-bad-input.md) |
+| The recipes lost corrections, signed invalid JSON and refused a successor | fixed | [recipes-lose-corrections](bug-recipes-lose-corrections.md) |
+| Refused actions fill the disk with audit entries | open | [refused-actions-fill-disk](bug-refused-actions-fill-disk.md) |
+| A removal took one timeout for the loss of the feed | fixed | [removal-drops-feed](bug-removal-drops-feed.md) |
+| `node remove --lost-shard` was irreversible before any loss was listed | fixed | [removal-precedes-its-losses](bug-removal-precedes-its-losses.md) |
+| A repeated restore, undo or import was a new job | fixed | [repeated-command-is-a-new-job](bug-repeated-command-is-a-new-job.md) |
+| A repeated `token import` spares tokens that it should revoke | open | [repeated-import-spares-tokens](bug-repeated-import-spares-tokens.md) |
+| A repeated offboarding never ended | fixed | [repeated-offboarding-never-ends](bug-repeated-offboarding-never-ends.md) |
+| A repeated small write without an ID rejects the relocation of its page | open | [repeated-write-rejects-relocation](bug-repeated-write-rejects-relocation.md) |
+| Revoking a first token silently spared what it had created | fixed | [replaced-first-token-spares-descendants](bug-replaced-first-token-spares-descendants.md) |
+| Requests without a token exceeded the memory limit | fixed | [requests-without-token-exceed-memory](bug-requests-without-token-exceed-memory.md) |
+| A reset lost writes that still existed, and said so only afterwards | fixed | [reset-acts-before-its-loss-is-known](bug-reset-acts-before-its-loss-is-known.md) |
+| A reset lost writes from long before the fault | open | [reset-loses-flushed-writes](bug-reset-loses-flushed-writes.md) |
+| A power loss after a waiver cancelled the generation switch | fixed | [restart-cancels-generation-switch](bug-restart-cancels-generation-switch.md) |
+| A resumed machine kept the time of its pause | open | [resumed-node-keeps-old-time](bug-resumed-node-keeps-old-time.md) |
+| An offboarded administrator controlled the retired cluster | fixed | [retired-cluster-keeps-administrator](bug-retired-cluster-keeps-administrator.md) |
+| A returned predecessor serves old values | open | [returned-predecessor-serves](bug-returned-predecessor-serves.md) |
+| A completed revocation was lost with a large zone | fixed | [revocation-lost-with-zone](bug-revocation-lost-with-zone.md) |
+| An abandoned revocation occupies a node's processors | open | [revocation-occupies-processors](bug-revocation-occupies-processors.md) |
+| `offboard --revoke-listed` spared tokens | fixed | [revoke-listed-spares-tokens](bug-revoke-listed-spares-tokens.md) |
+| The rollback counter missed old directories, and condemned intact ones | fixed | [rollback-counter-gaps](bug-rollback-counter-gaps.md) |
+| A rollback of another token's import exits with 0 | open | [rollback-of-another-token](bug-rollback-of-another-token.md) |
+| A running follower did not rebuild a damaged index | fixed | [running-follower-keeps-damaged-index](bug-running-follower-keeps-damaged-index.md) |
+| The scrubber omits IDENTITY, SYNCED and DOUBLEWRITE | open | [scrubber-omits-small-files](bug-scrubber-omits-small-files.md) |
+| A second undo recreates the first thief's value | open | [second-undo-recreates-forged-value](bug-second-undo-recreates-forged-value.md) |
+| A restore selected more than the operator meant | fixed | [selection-is-wider-than-meant](bug-selection-is-wider-than-meant.md) |
+| The restore of a shard from an archive waited 5 minutes | fixed | [shard-restore-from-archive-waits](bug-shard-restore-from-archive-waits.md) |
+| Slips in the input widened or destroyed an access | fixed | [slips-widen-or-destroy-access](bug-slips-widen-or-destroy-access.md) |
+| A restore from a slow clock closed the cluster, and failed | fixed | [slow-clock-fails-restore](bug-slow-clock-fails-restore.md) |
+| A slow clock kept a delayed watch current | fixed | [slow-clock-keeps-watch-current](bug-slow-clock-keeps-watch-current.md) |
+| A slow member that serves a hot key does not compact its log | open | [slow-member-never-compacts-log](bug-slow-member-never-compacts-log.md) |
+| A stalled HTTP/2 watch closed its connection | fixed | [stalled-stream-closes-connection](bug-stalled-stream-closes-connection.md) |
+| A batch and a finalization could take down more nodes than their limits | fixed | [stop-checks-exceed-their-limits](bug-stop-checks-exceed-their-limits.md) |
+| Two clusters of a succession disagreed on a write ID | fixed | [succession-disagrees-on-write-ids](bug-succession-disagrees-on-write-ids.md) |
+| A successor disagrees with its predecessor on a write ID from a fast clock | open | [succession-ignores-write-id-lead](bug-succession-ignores-write-id-lead.md) |
+| A successor reported a write as failed that its predecessor had saved | fixed | [successor-fails-saved-write](bug-successor-fails-saved-write.md) |
+| A successor refused valid token IDs and imports | open | [successor-refuses-valid-tokens](bug-successor-refuses-valid-tokens.md) |
+| Three ways revived a revoked token in a successor | fixed | [successor-revives-revoked-tokens](bug-successor-revives-revoked-tokens.md) |
+| A full catalog of tokens exceeds `memory_limit` | open | [token-catalog-exceeds-memory-limit](bug-token-catalog-exceeds-memory-limit.md) |
+| Tokens escape a running offboarding | open | [tokens-escape-running-offboarding](bug-tokens-escape-running-offboarding.md) |
+| Copies that no command listed could hide an old disk | fixed | [uncommitted-sequence-hides-old-disk](bug-uncommitted-sequence-hides-old-disk.md) |
+| A leader with an outdated time refused valid write IDs | fixed | [uncorrected-leader-refuses-writes](bug-uncorrected-leader-refuses-writes.md) |
+| An offboarding before the finalization is not recorded | open | [unfinalized-offboarding-is-forgotten](bug-unfinalized-offboarding-is-forgotten.md) |
+| A node without the cluster time decided by its own clock | fixed | [unmeasured-node-trusts-its-clock](bug-unmeasured-node-trusts-its-clock.md) |
+| Unreachable values of the change feed delay a refilling node's readiness | open | [unreachable-feed-delays-readiness](bug-unreachable-feed-delays-readiness.md) |
+| An edited token file added a token to a successor | fixed | [unsigned-token-files](bug-unsigned-token-files.md) |
+| A returning node deleted objects of the recovered history | fixed | [waived-node-deletes-live-objects](bug-waived-node-deletes-live-objects.md) |
+| A node that returned after `recover-without` erased the later writes | fixed | [waived-node-replaces-history](bug-waived-node-replaces-history.md) |
+| After a waiver, a failed write of a fast clock can take effect | open | [waiver-keeps-fast-write-id](bug-waiver-keeps-fast-write-id.md) |
+| Versions repeated after `recover-without` | fixed | [waiver-repeats-versions](bug-waiver-repeats-versions.md) |
+| A watch fetched values that its follower had | fixed | [watch-fetches-known-values](bug-watch-fetches-known-values.md) |
+| A watch keeps a value that a waiver has lost | open | [watch-keeps-lost-value](bug-watch-keeps-lost-value.md) |
+| One wrong clock deleted the feed's values | fixed | [wrong-clock-deletes-feed-values](bug-wrong-clock-deletes-feed-values.md) |

@@ -27,9 +27,9 @@ func (r *readRun) getMajorityRoundTrip(via wire.NodeID, key history.KeyIndex) ti
 		}
 	}
 	slices.Sort(distances)
-	// A read takes several round trips within a site, so with a majority there, it only has to be faster than one to another site.
+	// With a majority at the reader's site, the read's several round trips within that site dominate: about 7 ms.
 	if distances[len(members)/2] == 0 {
-		return continentalRoundTrips[0] * 10 / 13
+		return 8 * time.Millisecond
 	}
 	// Every message also takes the time of one within a site.
 	return distances[len(members)/2] + time.Millisecond
