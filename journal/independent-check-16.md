@@ -19,7 +19,7 @@ Independent tests ran unchanged programs as separate processes, first at baf784b
 | Repeated commands and successors | Second fixes | 7 | 97 kills of commands |
 | Access | Second fixes | 7 | Planned moves after a growth |
 | Archive and clients | Second fixes | 4 | 8,935 writes under 21 faults, and 27 exact restores |
-| Waivers, founders and clocks | Second fixes | 2 | |
+| Waivers, founders and clocks | Second fixes | 3 | 415,273 observations under 150 faults. baf784b5 opens a disk with the marker of a waiver. |
 
 The finds did not become rarer with each round of fixes. The repetition of jobs, the write IDs of successors, and offboarding with imports each had three rounds in one place, and need a simpler design rather than a fourth.
 
