@@ -20,6 +20,7 @@ Independent tests ran unchanged programs as separate processes, first at baf784b
 | Access | Second fixes | 7 | Planned moves after a growth |
 | Archive and clients | Second fixes | 4 | 8,935 writes under 21 faults, and 27 exact restores |
 | Waivers, founders and clocks | Second fixes | 3 | 415,273 observations under 150 faults. baf784b5 opens a disk with the marker of a waiver. |
+| Jobs, token imports, `getIfChanged` and chunked bodies | Last fixes | 4 | 23 imports of forged records, and 67,155 pipelined responses |
 
 The finds did not become rarer with each round of fixes. The repetition of jobs, the write IDs of successors, and offboarding with imports each had three rounds in one place, and need a simpler design rather than a fourth.
 
@@ -184,3 +185,8 @@ Each row is the verdict of a check by someone who did not write the change, most
 | `revoke_listed_fails_after_dry_run.patch` | Slightly weaker | A refusal of both runs is a valid outcome. But the fallback assigns the string of `require_command` to `result`, so a violation there would raise an exception (exit code 2 instead of 1). It cannot pass falsely. |
 | `TestResumedNodeSendsNoMessage` (`internal/server/node/resumption_test.go`) | Changed contract | 149113cd removes five clock cases with the clock input. The generation case keeps both assertions, and a case without a change is added. `docs/deployment.md` drops the promise, which baf784b5 did not make. |
 | `TestMessagesReachTheTransportOnlyAfterTheBatch` (`environment_test.go`) | As strict | Only the constructor's arguments changed. |
+| `TestResumedImportKeepsLaterWritesAndIsRefusedAfterRestore` | Changed contract, as strict | By reading: it adds an assertion that the command without its checkpoint is refused, as docs/import.md and the changelog say. With `--job second`, it keeps the kill, the skipped key and the content check. repetitions's `refused_checkpoint_discards_job.py` passes. |
+| `restore_without_overwrite_loses_write.patch` | As strict | It only adds `--job`. HEAD and its control exit with 0. With the comparison after closing disabled (restore.go:161), it reports the violation in 3 of 3 runs. The patched script does not complete with baf784b5, where the original passes. |
+| read.test.ts, "getIfChanged needs no 304 in a browser" | Changed contract, narrower | By reading: the assertions are the same, but only for browsers. `conditional-read.test.ts` covers Node.js, but not a 200 with the known version (find 4). |
+| read.test.ts, "both requests of getIfChanged share timeoutMs" | As strict | By reading: the assertions are the same, and only the browser path has two requests. |
+| `TestParserKeepsFewBuffersOfEarlierHeaders` | Stricter | By reading: the header case has the same input and limit, and a trailer case is added. |

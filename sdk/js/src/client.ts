@@ -81,7 +81,10 @@ export class Client {
       const headers = { "If-None-Match": `"${expectedVersion}"` };
       const request = { ...createReadRequest(formatKeyTarget(encodeKey(key))), headers };
       return awaitRead(new Call(this.transport, request, options), (reply) =>
-        reply.status === 304 && reply.version === expectedVersion ? ("not-modified" as const) : decodeItem(reply),
+        // The status is 200 if a proxy has removed the header.
+        [200, 304].includes(reply.status) && reply.version === expectedVersion
+          ? ("not-modified" as const)
+          : decodeItem(reply),
       );
     }
     // If-None-Match would cost a CORS preflight, Varnish refuses a 304 without that header, and a batch escapes the value.

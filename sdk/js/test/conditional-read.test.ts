@@ -25,3 +25,19 @@ test("in Node.js, getIfChanged sends If-None-Match and keeps its connection", as
   assert.deepEqual(await client.getIfChanged("key", 6n, options), { value: Uint8Array.of(118), version: 7n });
   assert.deepEqual([...requests], ['GET keep-alive "7" null', 'GET keep-alive "6" null']);
 });
+
+test("getIfChanged recognizes its version if a proxy removes If-None-Match", async (t) => {
+  const node = await startHTTPServer(({ url }, response) => {
+    response.writeHead(200, {
+      "Shiftkv-Cluster-Id": CLUSTER_ID,
+      "Shiftkv-Request-Id": new URL(url!, "http://node.test").searchParams.get("request_id") ?? "",
+      "Shiftkv-Size": 1,
+      ETag: '"7"',
+    });
+    response.end("v");
+  });
+  t.after(node.stop);
+  const client = new Client({ endpoints: [node.url] });
+  t.after(() => client.close());
+  assert.equal(await client.getIfChanged("key", 7n, { timeoutMs: 60_000 }), "not-modified");
+});
