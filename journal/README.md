@@ -534,6 +534,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Find | State | File |
 |---|---|---|
 | A watch was current before an added key's state | fixed | [added-key-is-current](bug-added-key-is-current.md) |
+| A restore that adds `--overwrite` can restore nothing | open | [added-overwrite-restores-nothing](bug-added-overwrite-restores-nothing.md) |
 | One administrative request exceeds `memory_limit` | open | [admin-request-exceeds-memory-limit](bug-admin-request-exceeds-memory-limit.md) |
 | `ok-to-stop` counted damaged copies | fixed | [approval-counts-damaged-copies](bug-approval-counts-damaged-copies.md) |
 | The newest state of an archive could be half of a restore | fixed | [archive-ends-during-restore](bug-archive-ends-during-restore.md) |
@@ -557,6 +558,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A shard waits for a waived node that runs | open | [diverged-node-blocks-recovery](bug-diverged-node-blocks-recovery.md) |
 | A backward step during the follower's downtime backdates changes | open | [downtime-step-backdates-changes](bug-downtime-step-backdates-changes.md) |
 | A drain could leave one copy | fixed | [drain-leaves-one-copy](bug-drain-leaves-one-copy.md) |
+| The empty run of a repeated import decides later commands | open | [empty-run-selects-job](bug-empty-run-selects-job.md) |
 | An EventSource kept a deleted value | fixed | [event-source-keeps-deleted-value](bug-event-source-keeps-deleted-value.md) |
 | An ID was reported as expired before the first floor was lowered | fixed | [expired-id-below-first-floor](bug-expired-id-below-first-floor.md) |
 | The command that `offboard` printed hid a node's old key | fixed | [exposure-ends-incomplete-offboarding](bug-exposure-ends-incomplete-offboarding.md) |
@@ -642,6 +644,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Three ways revived a revoked token in a successor | fixed | [successor-revives-revoked-tokens](bug-successor-revives-revoked-tokens.md) |
 | A full catalog of tokens exceeds `memory_limit` | open | [token-catalog-exceeds-memory-limit](bug-token-catalog-exceeds-memory-limit.md) |
 | Tokens escape a running offboarding | open | [tokens-escape-running-offboarding](bug-tokens-escape-running-offboarding.md) |
+| `getIfChanged` returned an unchanged item behind a proxy | fixed | [unchanged-item-behind-proxy](bug-unchanged-item-behind-proxy.md) |
 | Copies that no command listed could hide an old disk | fixed | [uncommitted-sequence-hides-old-disk](bug-uncommitted-sequence-hides-old-disk.md) |
 | A leader with an outdated time refused valid write IDs | fixed | [uncorrected-leader-refuses-writes](bug-uncorrected-leader-refuses-writes.md) |
 | An offboarding before the finalization is not recorded | open | [unfinalized-offboarding-is-forgotten](bug-unfinalized-offboarding-is-forgotten.md) |
