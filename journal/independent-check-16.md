@@ -59,6 +59,7 @@ The run with 541 ms had the longest wait for the host's processors of all six.
 | `TestQueuedHandshakesAreRefusedAndCounted` | An acceptor that had just seen no free slot refused the last connection. The test allows one such refusal for each acceptor, and still needs exact counts. |
 | `TestOrdinaryLossesKeepNearMembers`, `TestReadAcrossSitesTakesOneRoundTrip` | [An older bug, and a wrong limit](bug-bad-member-counts-as-probing.md) |
 | `TestValueOfAnUnansweredProposalStaysUntilItsWriteIsSettled` | [A regression](bug-uncorrected-leader-refuses-writes.md) |
+| The watch trace "a stream is replaced if its proofs keep expiring before the next arrives" | It failed in 8 of 64 runs in JavaScript, and also in Go. Its stream was proven for only 4.4 s, so the backoff added 100 ms to a random delay of up to the 1 s that the trace waits. Its stream now lasts 5.2 s, and 96 and 500 runs pass. |
 | Two integration tests, and Python's `test_recipes` | A port was taken between its probe and its use, while other test runs shared the machine. Ports are reserved only within one process. |
 
 ## Changed tests
