@@ -58,6 +58,25 @@ func (s *State) admitWrite(write *wire.Write, token wire.TokenTag) (result wire.
 	return result, isAdmitted
 }
 
+// GetRepeatResult returns the recorded result or the rejection of each write of command, and changes nothing. A write
+// with neither gets StatusOutdated, so that its coordinator proposes it again.
+func (s *State) GetRepeatResult(command *wire.Command) wire.Result {
+	final := command.Body.(*wire.Write)
+	getStatus := func(write wire.Write, token wire.TokenTag) wire.MergedResult {
+		write.Record.Key = final.Record.Key
+		if result, isAdmitted := s.admitWrite(&write, token); !isAdmitted {
+			return result
+		}
+		return wire.MergedResult{Status: wire.StatusOutdated}
+	}
+	finalResult := getStatus(*final, command.Token)
+	result := wire.Result{Status: finalResult.Status, Version: finalResult.Version}
+	for _, merged := range command.Merged {
+		result.Merged = append(result.Merged, getStatus(merged.Write, merged.Token))
+	}
+	return result
+}
+
 // decideWrite applies an admitted write, and records its result. Without mayStore, a write that would store its value
 // changes nothing.
 func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore bool, effect *Effect) wire.MergedResult {

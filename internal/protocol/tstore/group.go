@@ -37,6 +37,7 @@ type group struct {
 	zones        zoneLayout
 	zoneProber   zoneProber
 	proposers    proposerTable
+	repeats      repeatedWrites
 	confirmer    zoneConfirmer
 	proposals    proposalQueue
 	forwarder    proposalForwarder
@@ -74,11 +75,12 @@ func newGroup(s *Store, log *raftLog) *group {
 	g.zones = zoneLayout{membership: m, leader: &g.leader}
 	g.zoneProber = zoneProber{membership: m, raft: &g.raft, zones: &g.zones, onCandidate: g.rotation.startIfDue, onBetterLeader: g.stepDownIfIsolated}
 	g.proposers = proposerTable{membership: m, sentResults: s.sentResults}
+	g.repeats = repeatedWrites{membership: m, machine: &g.machine}
 	g.confirmer = zoneConfirmer{
 		membership: m, log: log, raft: &g.raft, machine: &g.machine, divergence: &g.divergence, recovery: &g.recovery,
 		zones: &g.zones, proposers: &g.proposers, reportFullDisks: s.ReportFullDisks,
 	}
-	g.proposals = proposalQueue{membership: m, log: log, raft: &g.raft, leader: &g.leader, proposers: &g.proposers, confirmer: &g.confirmer}
+	g.proposals = proposalQueue{membership: m, log: log, raft: &g.raft, leader: &g.leader, proposers: &g.proposers, repeats: &g.repeats, confirmer: &g.confirmer}
 	g.forwarder = proposalForwarder{membership: m, raft: &g.raft, election: &g.election}
 	g.writeIDFloor = writeIDFloor{membership: m, machine: &g.machine, leader: &g.leader, proposals: &g.proposals, createdAt: s.genesis.CreatedAt, changedAt: m.openedAt}
 	g.generations = generationSwitch{membership: m, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, leader: &g.leader, proposals: &g.proposals, genesis: s.genesis}
@@ -395,7 +397,7 @@ func (g *group) handleStateChange(hasNewFloor bool) {
 
 func (g *group) handleEntryApplied(entry wire.Entry, effect index.Effect) {
 	g.store.trimHistory(g)
-	g.confirmer.submitResult(entry, effect)
+	g.confirmer.submitResult(entry, g.repeats.resolveEffect(effect))
 	if effect.Superseded != nil && g.raft.isLeader() {
 		g.hooks.OnSuperseded(g.address.Shard, effect.Superseded...)
 	}

@@ -45,6 +45,7 @@ type proposalQueue struct {
 	raft      *raftNode
 	leader    *leader
 	proposers *proposerTable
+	repeats   *repeatedWrites
 	confirmer *zoneConfirmer
 
 	entries []*pb.Entry
@@ -92,7 +93,7 @@ func (q *proposalQueue) queueProposal(command *wire.Command, caller *rpc.Caller)
 			command.ProposedAt = now
 		}
 	}
-	q.entries = append(q.entries, &pb.Entry{Data: wire.EncodeCommand(command)})
+	q.entries = append(q.entries, &pb.Entry{Data: wire.EncodeCommand(q.repeats.replaceRepeat(command))})
 	q.mergedCount += len(command.Merged)
 	q.extendLinger(command.GetKind().GetProperties().MayLinger)
 	q.raft.scheduleReady()
@@ -168,6 +169,7 @@ func (q *proposalQueue) scheduleFlush(appendAt time.Duration) {
 // refuseAll tells every proposer to try elsewhere. An entry that is in the log may still commit.
 func (q *proposalQueue) refuseAll(refusal *wire.Refusal) {
 	q.proposers.refuseAll(refusal)
+	q.repeats.discardAll()
 	q.confirmer.discardResults()
 	q.startBatch(0)
 	q.timer = nil
