@@ -16,5 +16,5 @@
 
 **Tests.** `TestWaiverOpensTheShardWithOneFullDisk`. `TestWaiverServesReadsWithoutSpaceForASecondState` is the expected failure.
 
-**Also open: an acknowledgement.** In another independent test, `full_disk_blocks_acknowledgement`, two of three disks had 6 MiB free. `cluster acknowledge-divergence` timed out, and the shard stayed closed until space was freed.
-It needs a generation switch too, but the exception above covers only a waiver. The previous release served at once. `TestAcknowledgedDivergenceServesReadsWithFullDisks` is the expected failure.
+**The same for an acknowledgement.** In another independent test, `full_disk_blocks_acknowledgement`, two of three disks had 6 MiB free, and `cluster acknowledge-divergence` timed out.
+The exception now covers every group that needs a generation switch. `TestAcknowledgedDivergenceServesReadsWithFullDisks` shows it.

@@ -112,8 +112,8 @@ type membershipLoad interface {
 	GetGroupCount() int
 	// estimateStateSizes returns the bytes of each shard's states on the disk.
 	estimateStateSizes() map[wire.ShardID]int
-	// hasWaiver reports that this node is a member of the current group of shard, which a waiver has closed.
-	hasWaiver(shard wire.ShardID) bool
+	// awaitsSwitch reports that this node is a member of the current group of shard, which only a generation switch can repair.
+	awaitsSwitch(shard wire.ShardID) bool
 }
 
 // probeServer decides whether this node accepts a further membership.
@@ -153,10 +153,10 @@ func (p *probeServer) handleProbe(caller rpc.Caller, request *wire.ProbeRequest)
 }
 
 // mayUseLastSpace reports that no other node can take this one's role in the group that sent request.
-// After a waiver, the shard is closed until it rotates, so the successor may also use the space of compactions.
+// After a waiver or a divergence, the shard is closed until it rotates, so the successor may also use the space of compactions.
 func (p *probeServer) mayUseLastSpace(request *wire.ProbeRequest, level env.SpaceLevel) bool {
 	disk := p.endpoint.Disk
-	if request.IsRequiredMember && p.load.hasWaiver(request.Shard) && disk.FitsInFreeSpace(p.estimateSuccessorBytes()) {
+	if request.IsRequiredMember && p.load.awaitsSwitch(request.Shard) && disk.FitsInFreeSpace(p.estimateSuccessorBytes()) {
 		return true
 	}
 	return level != env.SpaceExhausted && (request.IsForZone || request.IsRequiredMember && disk.HasSpaceFor(p.estimateSuccessorBytes()))

@@ -105,7 +105,7 @@ func (r *rotation) drawSuccessor(isAcceptable func([]wire.Member) bool) {
 		minReplyCount--
 	}
 	var probe wire.ProbeRequest
-	if r.needsEveryActiveNode() || r.recovery.hasWaiver() {
+	if r.needsEveryActiveNode() || needsSwitch {
 		probe = wire.ProbeRequest{IsRequiredMember: true, Shard: r.address.Shard, StateSize: r.machine.estimateStateSize()}
 	}
 	r.race = newMemberDraw(r.endpoint, r.directory, minReplyCount, probe, func(members []wire.Member) {

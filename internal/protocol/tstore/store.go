@@ -247,8 +247,11 @@ func (s *Store) estimateStateSizes() map[wire.ShardID]int {
 	return sizes
 }
 
-func (s *Store) hasWaiver(shard wire.ShardID) bool {
-	return slices.ContainsFunc(s.groups, func(g *group) bool { return g.address.Shard == shard && !g.isRetired && g.recovery.hasWaiver() })
+func (s *Store) awaitsSwitch(shard wire.ShardID) bool {
+	return slices.ContainsFunc(s.groups, func(g *group) bool {
+		isDiverged := g.machine.hasState() && s.divergences.getUnacknowledgedEpoch(g.machine.state) != 0
+		return g.address.Shard == shard && !g.isRetired && (g.recovery.hasWaiver() || isDiverged)
+	})
 }
 
 // GetLedState returns the state of shard if this node leads its current group, and otherwise nil.
