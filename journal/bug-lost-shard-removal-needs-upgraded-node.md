@@ -1,9 +1,12 @@
-# `node remove --lost-shard` fails at a node of the previous release
+# `node remove --lost-shard` failed at a node of the previous release
 
-Open. An independent test of a mixed cluster showed HTTP 400, `unknown field "for_reset"`. The command changes nothing.
+**Found by** an independent test of a mixed cluster: HTTP 400, `unknown field "for_reset"`. The command changed nothing.
 
-**Cause.** `checkRemovalLosses` sends that field to whichever node answers. Without it, the scan may select another state than the reset, so the list of losses could be wrong. No fix was tried.
+**Cause.** `checkRemovalLosses` sent that field to whichever node answered.
 
-**What to do.** Give the command an upgraded node's `--admin-url`. The previous command line also works, but lists no losses.
+**Fix.** After that refusal it scans without the field. A removal waives exactly the nodes that are down, so the old node selects the same state. It only omits whether that state is of an earlier group.
+The command derives that from the node's directory: the newest group has lost its majority, and was drawn at another time than the state's group.
 
-**Test.** `TestRemovalWithALostShardWorksAtANodeOfThePreviousRelease`, an expected failure. A proxy renames the field, in place of an old node.
+**Cost.** At an old node, the command also asks for consent if the newest group was never established. Looking for an upgraded node instead would fail before the first one is upgraded.
+
+**Tests.** `TestRemovalWithALostShardWorksAtANodeOfThePreviousRelease`, in which a proxy renames the field, and `TestEarlierGroupIsDerivedFromTheTimeOfTheDraw`.

@@ -2,11 +2,7 @@ package integration
 
 import (
 	"bytes"
-	"fmt"
-	"strings"
 	"testing"
-
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 func TestRemovalWithALostShardWorksAtANodeOfThePreviousRelease(t *testing.T) {
@@ -19,13 +15,5 @@ func TestRemovalWithALostShardWorksAtANodeOfThePreviousRelease(t *testing.T) {
 		request.body = bytes.ReplaceAll(request.body, []byte(`"for_reset"`), []byte(`"new_field"`))
 		return request.sendTo(c, 0)
 	})
-	removal := c.startCommandAt(urls, c.token, "node remove 3 --lost-shard 1 --accept-data-loss")
-	waitUntil(t, "the removal exits", removal.hasExited)
-	var violation error
-	if message := removal.stderr.String(); strings.Contains(message, "new_field") {
-		violation = fmt.Errorf("the removal failed: %s", message)
-	} else {
-		removal.requireExit(t, 0, "Removed nodes 3")
-	}
-	knownbug.ExpectFailure(t, "bug-lost-shard-removal-needs-upgraded-node", violation)
+	c.startCommandAt(urls, c.token, "node remove 3 --lost-shard 1 --accept-data-loss").requireExit(t, 0, "Removed nodes 3")
 }

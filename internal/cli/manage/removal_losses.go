@@ -9,6 +9,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -34,7 +36,7 @@ func (s *session) checkRemovalLosses(ctx context.Context, selection adminapi.Nod
 	var refusals []error
 	for _, shard := range selection.LostShards {
 		s.reportf("Reading shard %d without nodes %s.", shard, adminapi.FormatNodeIDs(downIDs))
-		losses, err := backup.PredictRemovalLosses(ctx, s.scanSurvivors, shard, downIDs)
+		losses, err := backup.PredictRemovalLosses(ctx, s.scanSurvivorsForRemoval, shard, downIDs)
 		if err != nil {
 			return fmt.Errorf("nothing was changed: read shard %d: %w", shard, err)
 		}
@@ -44,4 +46,29 @@ func (s *session) checkRemovalLosses(ctx context.Context, selection adminapi.Nod
 		return notMetError{fmt.Errorf("nothing was changed, because only nodes %s have the newest state of these keys, and a removed node cannot return:\n%w", adminapi.FormatNodeIDs(downIDs), err)}
 	}
 	return nil
+}
+
+// scanSurvivorsForRemoval also works at a node of format 7, which refuses scan.IsForReset. All of scan.LostNodes are down,
+// so that node selects the same state without the field, and only omits IsOfEarlierGroup.
+func (s *session) scanSurvivorsForRemoval(ctx context.Context, scan adminapi.SurvivorScan) (adminapi.SurvivorPage, error) {
+	page, err := s.scanSurvivors(ctx, scan)
+	if !errors.Is(err, publicapi.ErrMalformedRequest) {
+		return page, err
+	}
+	scan.IsForReset = false
+	if page, err = s.scanSurvivors(ctx, scan); err != nil || page.Version == 0 {
+		return page, err
+	}
+	node, err := callAdmin(ctx, s, (*adminapi.Client).GetNodeStatus)
+	if err != nil {
+		return page, err
+	}
+	page.IsOfEarlierGroup = int(scan.Shard) >= len(node.Directory) || mayBeOfEarlierGroup(page, node.Directory[scan.Shard], scan.LostNodes)
+	return page, nil
+}
+
+// mayBeOfEarlierGroup reports that newest has lost its majority, and that another group has the state of page.
+func mayBeOfEarlierGroup(page adminapi.SurvivorPage, newest adminapi.GroupSummary, lostNodes []wire.NodeID) bool {
+	survivors := slices.DeleteFunc(slices.Clone(newest.Members), func(id wire.NodeID) bool { return slices.Contains(lostNodes, id) })
+	return len(survivors) < placement.GetMajority(len(newest.Members)) && !page.CompleteBefore.ToTime().Equal(newest.DrawnAt)
 }
