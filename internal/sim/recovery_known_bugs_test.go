@@ -10,15 +10,17 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
-// 2 founders add 10 nodes. Only joinedNodes run before the power loss, so the majority of the witnesses knows no later group.
-func TestWitnessesThatNeverRanConfirmNoOldGroup(t *testing.T) {
+// rollBackFounders lets 2 founders add 10 nodes, of which joinedCount join, and saves write. The founders then return with
+// their disks from before those joins, and only the other added nodes start, which know no later group.
+func rollBackFounders(t *testing.T, joinedCount int) (_ *fixture, _ *sim.Write, joinedNodes []wire.NodeID) {
 	config := newConfig()
 	config.NodeCount, config.Tuning.GroupSize = 12, 12
 	f := newFixture(t, config)
 	nodes, roster := f.ListNodes(), f.Genesis.Nodes
-	founders, joinedNodes, unstartedNodes := nodes[:2], nodes[2:6], nodes[6:]
+	founders, joinedNodes, unstartedNodes := nodes[:2], nodes[2:2+joinedCount], nodes[2+joinedCount:]
 	for _, node := range nodes {
 		f.GetMachine(node).CrashKeepingWrites(0)
 	}
@@ -48,6 +50,21 @@ func TestWitnessesThatNeverRanConfirmNoOldGroup(t *testing.T) {
 	f.requireUnavailable(0, 0)
 	f.Restart(unstartedNodes...)
 	f.RunFor(recoveryTimeout)
+	return f, write, joinedNodes
+}
+
+func TestWitnessesThatNeverRanConfirmNoOldGroup(t *testing.T) {
+	for joinedCount := 2; joinedCount <= 4; joinedCount++ {
+		f, write, joinedNodes := rollBackFounders(t, joinedCount)
+		f.requireUnavailable(0, 0)
+		f.Restart(joinedNodes...)
+		f.RunFor(recoveryTimeout)
+		f.requireValue(0, 0, write)
+	}
+}
+
+func TestOldGroupIsNotConfirmedWithoutTheOnlyJoinedNode(t *testing.T) {
+	f, write, _ := rollBackFounders(t, 1)
 	var violation error
 	if result, err := f.Get(0, 0); err == nil && !isResultOf(result, write) {
 		violation = fmt.Errorf("a read returned version %d after version %d was saved", result.Version, write.Result.Version)
@@ -65,16 +82,9 @@ func TestAcknowledgedDivergenceServesReadsWithFullDisks(t *testing.T) {
 	f.setSpaceLevel(env.SpaceExhausted, []wire.NodeID{0, 1})
 	divergedEpoch := f.getStatus().DivergedEpoch
 	f.require(divergedEpoch != 0, "DivergedEpoch is 0")
-	acknowledgementErr := f.AcknowledgeDivergence(0, dataShard, divergedEpoch)
-	f.RunFor(recoveryTimeout)
-	var violation error
-	if _, err := f.Get(0, 0); err != nil {
-		violation = fmt.Errorf("AcknowledgeDivergence returned %w, and a read %w", acknowledgementErr, err)
-	}
-	f.setSpaceLevel(env.SpaceSufficient, f.ListNodes())
-	f.RunFor(recoveryTimeout)
+	err := f.AcknowledgeDivergence(0, dataShard, divergedEpoch)
+	f.require(err == nil, "AcknowledgeDivergence: %v", err)
 	f.requireValue(0, 0, write)
-	knownbug.ExpectFailure(t, "bug-full-disk-blocks-waiver", violation)
 }
 
 // The disk of lagging delays the switch until the power loss. waived knows that the lost write was committed.

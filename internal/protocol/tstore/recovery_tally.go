@@ -33,9 +33,9 @@ type recoveryTally struct {
 func newRecoveryTally(m *membership) *recoveryTally {
 	tally := &recoveryTally{membership: m}
 	witnesses := m.drawWitnesses()
-	// A minority of blocked witnesses must not prevent the recovery. A group of one has no other source.
-	if tally.spareWitnessCount = max(0, len(witnesses)-1) / 2; len(m.nodes) == 1 {
-		tally.spareWitnessCount = 0
+	// A group of one has no other source.
+	if len(m.nodes) > 1 {
+		tally.spareWitnessCount = m.countSpareWitnesses(witnesses)
 	}
 	if unknown, exists := m.directory.FindUnknownNode(); exists {
 		witnesses, tally.spareWitnessCount = append(witnesses, unknown), 0
@@ -55,6 +55,13 @@ func (m *membership) drawWitnesses() []wire.NodeID {
 		m.endpoint.Random.Shuffle(len(witnesses), func(first, second int) { witnesses[first], witnesses[second] = witnesses[second], witnesses[first] })
 	}
 	return witnesses[:min(len(witnesses), maxWitnessCount)]
+}
+
+// countSpareWitnesses returns the number of witnesses that need not reply: a minority of the active ones, or else the 10% that may
+// be blocked. A node that has yet to join may never have run, so its reply says nothing about the groups of the silent ones.
+func (m *membership) countSpareWitnesses(witnesses []wire.NodeID) int {
+	activeCount := len(witnesses) - len(excludeNodes(witnesses, m.directory.Catalog.Roster.Order...))
+	return min(max((activeCount-1)/2, (len(witnesses)+9)/10), max(0, len(witnesses)-1)/2)
 }
 
 // addReply counts the first reply of each node.
