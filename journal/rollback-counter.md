@@ -22,7 +22,7 @@ The directory keeps its content, so `node recover-without` can still start from 
 An unknown disk ID is accepted. The file may be from an old backup of the configuration, or the previous release may have created the disk.
 The first design had a count of its own in the directory, which caused [four bugs](bug-rollback-counter-gaps.md).
 
-An earlier disk is old even if it has all its batches, because the later one may have confirmed a reset. But a new disk enters the file only once its process holds a lease, without which it serves nothing.
+An earlier disk is old even if it has all its batches, because the later one may have confirmed a reset. But a new disk enters the file only once [the cluster relies on it](bug-copied-lease-retires-intact-disks.md).
 Otherwise one start of all nodes on unmounted volumes would condemn every disk. Waiting for the end of the refill instead would be too late: a refill can stall while the disk takes writes.
 
 **Cost.** One sync of a sector every 5 s. More than k detected old disks now need an operator even if an intact member has every write, as empty ones do.

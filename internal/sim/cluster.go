@@ -102,6 +102,7 @@ type node struct {
 	// clusterFile, unless zero, replaces the later roster of Cluster.Genesis.
 	clusterFile clusterFile
 	diskHistory diskHistory
+	isDiskInUse bool
 	// programFormat is zero for the program of this build.
 	programFormat wire.Format
 }
@@ -241,11 +242,14 @@ func (c *Cluster) Restart(ids ...wire.NodeID) {
 	}
 }
 
+// IsDiskInUse reports whether core.Config.OnDiskInUse has run in the newest process of node id.
+func (c *Cluster) IsDiskInUse(id wire.NodeID) bool { return c.nodes[id].isDiskInUse }
+
 // Start starts a process on a stopped node, and returns the error of core.New.
 func (c *Cluster) Start(id wire.NodeID) error {
 	started := c.nodes[id]
 	c.startCount++
-	started.startIndex, started.hasLatentDamage = c.startCount, false
+	started.startIndex, started.hasLatentDamage, started.isDiskInUse = c.startCount, false, false
 	c.Logger.Info("process starts", "node", id)
 	observer := c.invariants.createObserver(processID{node: id, startIndex: c.startCount})
 	observer.OnTransition = func(group wire.GroupAddress, previous wire.Checkpoint, command []byte, state *index.State) {
@@ -277,6 +281,7 @@ func (c *Cluster) Start(id wire.NodeID) error {
 
 			MaxFollowers:  c.Config.MaxFollowers,
 			ProgramFormat: c.getProgram(id),
+			OnDiskInUse:   func() { started.isDiskInUse = true },
 		})
 		if err != nil {
 			return nil, err

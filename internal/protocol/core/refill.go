@@ -50,7 +50,14 @@ func (n *Node) startRefill(genesis *wire.Genesis) error {
 	return nil
 }
 
+func (n *Node) reportDiskInUse() {
+	if n.onDiskInUse != nil {
+		n.onDiskInUse()
+	}
+}
+
 func (n *Node) markRefilled() {
+	n.reportDiskInUse()
 	n.hasNewDisk = false
 	n.endpoint.Disk.Write([]env.Mutation{{Key: []byte(RefilledKey), Value: wire.EncodeDiskRecord(&wire.Acknowledgement{})}}, nil)
 }

@@ -40,8 +40,8 @@ type Hooks struct {
 	IsSystemLeader func() bool
 	// HasNewDisk gives wire.LeaseReply.HasNewDisk.
 	HasNewDisk func() bool
-	// OnFirstLease, unless nil, runs when the process gets its first lease.
-	OnFirstLease func()
+	// OnConfirmation, unless nil, runs before this node confirms its catalog for a reset.
+	OnConfirmation func()
 }
 
 // Lease is one process's lease.
@@ -123,9 +123,6 @@ func (l *Lease) getRemaining() time.Duration { return max(0, l.duration-l.getEla
 func (l *Lease) extend(startedAt instant, duration time.Duration, proofVersion wire.Version) {
 	remaining := duration - l.getElapsed(startedAt)
 	if proofVersion >= l.catalog.RosterVersion && remaining > 0 && (remaining > l.getRemaining() || !l.hasCurrentRoster()) {
-		if l.duration == 0 && l.hooks.OnFirstLease != nil {
-			l.hooks.OnFirstLease()
-		}
 		l.startedAt, l.duration, l.proofVersion = startedAt, duration, proofVersion
 	}
 }
@@ -136,6 +133,9 @@ func (l *Lease) handleRequest(caller rpc.Caller, request *wire.LeaseRequest) {
 		ProofVersion: l.proofVersion, Incarnation: l.endpoint.Incarnation, HasNewDisk: l.hooks.HasNewDisk(),
 	}
 	if request.NeedsSync {
+		if l.hooks.OnConfirmation != nil {
+			l.hooks.OnConfirmation()
+		}
 		l.endpoint.Disk.Write(nil, func() { caller.Reply(reply) })
 	} else {
 		caller.Reply(reply)

@@ -89,3 +89,9 @@ func getRedirect(shards *directory.Directory, shard wire.ShardID) *wire.Refusal 
 	}
 	return refusal
 }
+
+func (m *membership) reportActiveMember() {
+	if m.hooks.OnActiveMember != nil {
+		m.hooks.OnActiveMember()
+	}
+}

@@ -225,6 +225,7 @@ func (r *recovery) finishRounds(highestTerm uint64, floor wire.Position) {
 		// A lower floor replaces a higher one, which may be an undecided entry that no running member has.
 		r.floor, r.awaitedNodes, r.isRecovering = floor, nil, false
 		r.endpoint.Counters.Recoveries++
+		r.reportActiveMember()
 		r.postponeRounds()
 		r.listener.handleRecoveryEnd()
 	})

@@ -64,6 +64,8 @@ type Hooks struct {
 	HoldsLease func(rosterVersion wire.Version) bool
 	// IsLeaseHeld reports whether this node has any lease. Unlike HoldsLease, it starts no renewal.
 	IsLeaseHeld func() bool
+	// OnActiveMember, unless nil, runs before this node first votes or acknowledges an entry in a group.
+	OnActiveMember func()
 }
 
 // Store is one node's part of the t-store: its memberships, and its non-voting replicas of other groups' states.
@@ -195,6 +197,9 @@ func (s *Store) openGroup(log *raftLog) *group {
 	g := newGroup(s, log)
 	g.open()
 	s.groups = append(s.groups, g)
+	if !g.recovery.isRecovering {
+		g.reportActiveMember()
+	}
 	return g
 }
 

@@ -198,7 +198,7 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 		var err error
 		n.core, err = core.New(environment, core.Config{
 			NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: n.resources.cacheSize, MemoryLimit: n.resources.memoryLimit, SoftwareVersion: release.GetVersion(),
-			MaxFollowers: n.resources.getMaxFollowers(), OnFirstLease: n.store.RetireEarlierDisk,
+			MaxFollowers: n.resources.getMaxFollowers(), OnDiskInUse: n.store.RetireEarlierDisk,
 		})
 		if n.served.Node = n.core; err == nil {
 			n.core.AddReporter(n.served.reportReadiness)
