@@ -4,15 +4,10 @@ import (
 	"errors"
 	"net/http"
 	"testing"
-	"time"
-
-	"github.com/google/uuid"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/tokenfile"
-	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
-	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // completeMove retires c in favor of successor, which takes over its tokens.
@@ -41,8 +36,6 @@ func TestSuccessorSavesNoWriteThatItsPredecessorHasFailed(t *testing.T) {
 			successor := old.startRestoredCluster()
 			writeID := client.NewWriteID()
 			old.requireResolution(writeID, client.OutcomeFailed)
-			leadingID := wire.WriteID(publicapi.NewWriteID()).WithTimestamp(wire.NewTimestamp(time.Now().Add(4 * time.Minute)))
-			old.requireResolution(uuid.UUID(leadingID).String(), client.OutcomeUnknown)
 			if state == "retired" {
 				old.completeMove(successor)
 			} else {

@@ -92,7 +92,8 @@ func newRetireCommand() *cobra.Command {
 SUCCESSOR_FILE is the output of "shiftkv cluster succeed" in the new cluster.
 
 The keys cannot be read afterwards. So the command refuses unless the cluster is frozen, and no key has changed since
-the start of the backup that the successor has restored.`,
+the start of the backup that the successor has restored. If a writer's clock is ahead, the command then waits until the
+write IDs that this cluster has decided are in the past, which takes up to 5 minutes.`,
 		Example: "  shiftkv cluster retire successor.json",
 		Args:    cobra.ExactArgs(1),
 	}

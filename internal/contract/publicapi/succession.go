@@ -34,7 +34,8 @@ type TokenSnapshot struct {
 	ClusterID string `json:"cluster_id"`
 	// SuccessorID is set if the cluster was retired, so that no token can be revoked later.
 	SuccessorID string `json:"successor_id,omitempty"`
-	// IsRetirementPending accompanies SuccessorID while a shard has not confirmed the retirement, and so may answer reads.
+	// IsRetirementPending accompanies SuccessorID while a shard has not confirmed the retirement, and so may answer reads,
+	// or has decided a write ID whose time has not come.
 	IsRetirementPending bool `json:"is_retirement_pending,omitempty"`
 	// RetiredPredecessors has the cluster's predecessors if it knows that all of them are retired.
 	RetiredPredecessors []string `json:"retired_predecessors,omitempty"`

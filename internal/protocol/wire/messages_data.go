@@ -209,7 +209,7 @@ type ShardStatus struct {
 	Version Version
 	// IsRestoring means that the shard serves no client until its restore is complete.
 	IsRestoring bool
-	// NewestWriteTime is the latest time in the ID of a recorded write, or the present if that is later.
+	// NewestWriteTime is the latest time in a write ID that the shard has decided, or the present if that is later.
 	NewestWriteTime Timestamp
 	// WriteIDFloor is ShardMetadata.WriteIDTime.
 	WriteIDFloor Timestamp

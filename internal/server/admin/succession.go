@@ -54,7 +54,7 @@ func (s *Service) ChangeSuccession(ctx context.Context, actor wire.Token, change
 	}
 	switch {
 	case record.IsRetired():
-		result.PendingShardCount = s.updateDataShards(ctx, &wire.Retirement{CatalogVersion: version})
+		result.PendingShardCount = s.RetireShards(ctx, version)
 	case record.IsFrozen, record.AwaitsRetirement, len(change.Predecessors) > 0 && result.MayPredecessorRun:
 		result.PendingShardCount = s.raiseCatalogFloors(ctx, version)
 	}
@@ -116,9 +116,28 @@ func (s *Service) expireWriteIDs(ctx context.Context, catalogVersion wire.Versio
 	return nil
 }
 
-// CompleteRetirement reports whether every shard has committed the retirement that the catalog has at version.
-func (s *Service) CompleteRetirement(ctx context.Context, version wire.Version) bool {
-	return s.updateDataShards(ctx, &wire.Retirement{CatalogVersion: version}) == 0
+// RetireShards commits the retirement that the catalog has at version in every shard, and returns the number of pending shards.
+// A shard is pending until every write ID that it has decided is in the past, because the successor divides the IDs at its own time.
+func (s *Service) RetireShards(ctx context.Context, version wire.Version) int {
+	var pendingCount atomic.Int64
+	visitShards(1, s.Genesis.ShardCount, func(shard wire.ShardID) {
+		status, err := s.getStatusAfter(ctx, shard, &wire.Retirement{CatalogVersion: version})
+		if err != nil || !s.awaitClusterTime(ctx, status.NewestWriteTime) {
+			pendingCount.Add(1)
+		}
+	})
+	return int(pendingCount.Load())
+}
+
+// awaitClusterTime reports whether this node's cluster time has reached instant. It waits for up to wire.MaxClockSkew.
+func (s *Service) awaitClusterTime(ctx context.Context, instant wire.Timestamp) bool {
+	node, err := s.GetNodeStatus(ctx)
+	delay := instant.ToTime().Sub(node.Time.ToTime())
+	if err != nil || delay > wire.MaxClockSkew {
+		return false
+	}
+	time.Sleep(delay)
+	return true
 }
 
 // checkSuccessorIsCurrent refuses unless the keys can no longer change under catalog, and are those at restoredCount.
@@ -131,8 +150,8 @@ func (s *Service) checkSuccessorIsCurrent(ctx context.Context, catalog api.Catal
 	var changeCount atomic.Uint64
 	var silentShardCount atomic.Int64
 	visitShards(1, s.Genesis.ShardCount, func(shard wire.ShardID) {
-		version, err := s.getFrozenVersion(ctx, shard, catalog.Version)
-		if changeCount.Add(uint64(version)); err != nil {
+		status, err := s.getStatusAfter(ctx, shard, &wire.CatalogFloor{CatalogVersion: catalog.Version})
+		if changeCount.Add(uint64(status.Version)); err != nil {
 			silentShardCount.Add(1)
 		}
 	})
@@ -149,15 +168,14 @@ func (s *Service) checkSuccessorIsCurrent(ctx context.Context, catalog api.Catal
 	return nil
 }
 
-// getFrozenVersion completes the freeze of catalogVersion in shard, and returns its version counter.
-func (s *Service) getFrozenVersion(ctx context.Context, shard wire.ShardID, catalogVersion wire.Version) (wire.Version, error) {
-	if err := s.updateMetadata(ctx, shard, &wire.CatalogFloor{CatalogVersion: catalogVersion}); err != nil {
-		return 0, err
+// getStatusAfter commits update in shard, and then returns its status.
+func (s *Service) getStatusAfter(ctx context.Context, shard wire.ShardID, update wire.MetadataUpdate) (api.ShardStatus, error) {
+	if err := s.updateMetadata(ctx, shard, update); err != nil {
+		return api.ShardStatus{}, err
 	}
-	status, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(api.ShardStatus, error)) {
+	return api.Call(ctx, s.Backend, func(operations api.Operations, done func(api.ShardStatus, error)) {
 		operations.GetShardStatus(shard, done)
 	})
-	return status.Version, err
 }
 
 func planSuccession(catalog api.Catalog, ownID string, change adminapi.SuccessionChange) (record wire.Succession, err error) {

@@ -87,7 +87,7 @@ func (handler *Handler) completeRetirement(version wire.Version) bool {
 	ctx, cancel := context.WithTimeout(handler.node.Lifetime, retirementTimeout)
 	defer cancel()
 	service := admin.Service{Backend: handler.node.Backend, Genesis: wire.Genesis{ShardCount: handler.reader.shardCount}}
-	isComplete := service.CompleteRetirement(ctx, version)
+	isComplete := service.RetireShards(ctx, version) == 0
 	handler.isRetirementComplete.CompareAndSwap(false, isComplete)
 	return isComplete
 }
