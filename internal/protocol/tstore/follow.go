@@ -91,7 +91,7 @@ func (f *followServer) serveBarrierFetch(asker follower) {
 		}
 	}
 	entries = limitEntries(entries[:min(len(entries), maxBarrierFetchCount)], maxBarrierFetchBytes)
-	if member := slices.Index(f.nodes, asker.caller.Node); member >= 0 && f.fetchLimiters[member].takeSend(entries, f.endpoint.Clock.Now()) {
+	if member := slices.Index(f.nodes, asker.caller.Node); member >= 0 && f.fetchLimiters[member].takeSend(entries, f.endpoint.Clock.Now(), f.endpoint.GetQueueAllowance()) {
 		asker.caller.Reply(&wire.FollowReply{Entries: entries})
 	}
 }

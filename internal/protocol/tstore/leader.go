@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -46,6 +47,10 @@ type leader struct {
 	terms []uint64
 	// committed is the last entry that this process has committed as a leader.
 	committed wire.Position
+	// appendLatency is the time until a member acknowledges an append, with its queues and its sync.
+	appendLatency hedging.Latency
+	// timedBatch is one of the undecided batches, if there are any.
+	timedBatch sentAppend
 }
 
 type memberProgress struct {
@@ -66,6 +71,11 @@ type memberProgress struct {
 	// acceptedIndex is the last entry that the member has acknowledged in this term.
 	acceptedIndex uint64
 	appendLimiter repeatLimiter
+	appendTimer   appendTimer
+	// sentCommit is the highest commit index that was sent to the member.
+	sentCommit uint64
+	// polledAt is the time of the last heartbeat to the member.
+	polledAt time.Duration
 }
 
 // startTerm counts every member as heard from, so that none is missing before it has had missingTimeout to answer.
@@ -76,6 +86,7 @@ func (l *leader) startTerm() {
 	for member := range l.members {
 		l.members[member].heardAt = now
 	}
+	l.appendLatency, l.timedBatch = hedging.Latency{Minimum: minAppendTimeout, Maximum: maxRepeatDelay, DeviationCount: 4}, sentAppend{l.lastIndex, now}
 	l.terms = keepLastElements(append(slices.Clone(l.terms), l.raft.term), maxLedTermCount)
 	l.endpoint.Counters.Elections++
 	if observe := l.config.Observer.OnLeader; observe != nil {
@@ -123,19 +134,26 @@ func (l *leader) sendHeartbeats() {
 	}
 	if now < l.announceAt {
 		l.heartbeatAt = min(l.heartbeatAt, l.announceAt)
-		for member := range l.members {
-			progress := &l.members[member]
-			progress.skipsHeartbeat = progress.hasAnsweredHeartbeat && progress.acceptedIndex >= l.raft.commit && l.getSilence(member) < idleHeartbeatInterval/2
+	}
+	for member := range l.members {
+		progress := &l.members[member]
+		progress.skipsHeartbeat = !l.needsHeartbeat(member)
+		if progress.skipsHeartbeat && progress.hasAppendInTransit() && !l.isMissing(member) {
+			l.heartbeatAt = min(l.heartbeatAt, now+l.getActiveHeartbeatInterval())
 		}
 	}
 	l.raft.callNode(func(node *raft.RawNode) { node.Tick() })
 }
 
 // takeHeartbeat reports whether to send a heartbeat to member. Appends and their responses replace it in a busy group.
-func (l *leader) takeHeartbeat(member int) bool {
-	isSkipped := l.members[member].skipsHeartbeat
-	l.members[member].skipsHeartbeat = false
-	return !isSkipped
+func (l *leader) takeHeartbeat(member int, commit uint64) bool {
+	progress := &l.members[member]
+	if progress.skipsHeartbeat {
+		progress.skipsHeartbeat = false
+		return false
+	}
+	progress.polledAt, progress.sentCommit = l.endpoint.Clock.Now(), max(progress.sentCommit, commit)
+	return true
 }
 
 // expectAppend lets the batch at appendAt announce the last commit instead of a heartbeat.
@@ -148,7 +166,9 @@ func (l *leader) expectAppend(appendAt time.Duration) {
 
 // appendEntries proposes entries as one batch.
 func (l *leader) appendEntries(entries []*pb.Entry) {
-	l.lastIndex += uint64(len(entries))
+	if l.lastIndex += uint64(len(entries)); l.raft.commit >= l.timedBatch.endIndex {
+		l.timedBatch = sentAppend{l.lastIndex, l.endpoint.Clock.Now()}
+	}
 	l.announceAt = l.endpoint.Clock.Now() + l.getActiveHeartbeatInterval()
 	l.heartbeatAt = min(l.announceAt, l.lastHeartbeatAt+idleHeartbeatInterval)
 	l.pollPausedMembers()
@@ -164,15 +184,24 @@ func (l *leader) pollPausedMembers() {
 	}
 	l.nextPollAt = now + l.getActiveHeartbeatInterval()*3/4
 	l.raft.visitProgress(func(member int, progress tracker.Progress) {
-		if isReachable := member != l.selfIndex && l.getSilence(member) < missingTimeout; isReachable && progress.MsgAppFlowPaused {
+		if isReachable := member != l.selfIndex && l.getSilence(member) < missingTimeout; isReachable && progress.MsgAppFlowPaused && l.needsHeartbeat(member) {
 			l.raft.sendHeartbeat(member, progress.Match)
 		}
 	})
 }
 
-// takeAppend reports whether entries may be sent to member now.
-func (l *leader) takeAppend(member int, entries []wire.Entry) bool {
-	return !l.raft.isLeader() || l.members[member].appendLimiter.takeSend(entries, l.endpoint.Clock.Now())
+// takeAppend reports whether message may be sent to member now.
+func (l *leader) takeAppend(member int, message *wire.RaftMessage) bool {
+	if !l.raft.isLeader() {
+		return true
+	}
+	now, progress := l.endpoint.Clock.Now(), &l.members[member]
+	if !progress.appendLimiter.takeSend(message.Entries, now, l.getAppendTimeout()) {
+		return false
+	}
+	progress.appendTimer.recordSend(message, progress.acceptedIndex, now)
+	progress.sentCommit = max(progress.sentCommit, min(message.Commit, message.Log.Index+uint64(len(message.Entries))))
+	return true
 }
 
 // takeAppendProbe reports whether to send a MsgApp without entries. Raft sends one to every member after
@@ -193,11 +222,11 @@ func (l *leader) recordResponse(member int, response *wire.RaftMessage) {
 	progress.clockOffset = time.Duration(response.SentAt)*time.Millisecond - now
 	isHeartbeatResponse := pb.MessageType(response.Type) == pb.MsgHeartbeatResp
 	progress.hasAnsweredHeartbeat = progress.hasAnsweredHeartbeat || isHeartbeatResponse
-	progress.needsAppendProbe = response.IsReject || isHeartbeatResponse
-	if !progress.needsAppendProbe {
+	progress.needsAppendProbe = response.IsReject || isHeartbeatResponse && !l.isAwaitingAppend(member)
+	if !response.IsReject && !isHeartbeatResponse {
 		progress.snapshotCount = 0
 		if response.Term == l.raft.term {
-			progress.acceptedIndex = max(progress.acceptedIndex, response.Log.Index)
+			l.recordAcceptedIndex(progress, response.Log.Index)
 		}
 	}
 }
@@ -215,7 +244,7 @@ func (l *leader) recordRecoveryStatus(member int, isRecovering bool) (hasChanged
 	if l.members[member].isRecovering == isRecovering {
 		return false
 	}
-	l.members[member].isRecovering = isRecovering
+	l.members[member].isRecovering, l.members[member].hasAnsweredHeartbeat = isRecovering, false
 	l.heartbeatAt = min(l.heartbeatAt, l.lastHeartbeatAt+l.getActiveHeartbeatInterval())
 	return true
 }

@@ -21,6 +21,8 @@ const (
 	// A batch stops lingering once it has minFullBatchSize writes, and one for each membersPerWrite members. That bounds
 	// the syncs of a write. See journal/write-cost.md.
 	minFullBatchSize, membersPerWrite = 5, 5
+	// While appends wait in queues, every batch lingers, up to an interval of queueTimesPerBatch times that wait.
+	queueTimesPerBatch = 3
 )
 
 // fullDisksDuration spans the time until a flush that has failed is tried again.
@@ -126,10 +128,14 @@ func (q *proposalQueue) extendLinger(mayLinger bool) {
 // getAppendTime returns when the queue is due. A write that arrives during the interval starts it again. Writers that wait
 // for their previous write all arrive at its start, so they lose almost nothing.
 func (q *proposalQueue) getAppendTime() time.Duration {
-	if isFull := len(q.entries)+q.mergedCount >= max(minFullBatchSize, len(q.nodes)/membersPerWrite); isFull || q.hasUrgentEntry || q.encodeSeal != nil {
+	if q.encodeSeal != nil {
 		return q.nextAppendAt
 	}
-	return min(q.lingerUntil, q.nextAppendAt+GetMaxLinger(len(q.nodes)))
+	linger := max(0, queueTimesPerBatch*q.leader.getAppendQueueTime()-getAppendInterval(len(q.nodes)))
+	if isFull := len(q.entries)+q.mergedCount >= max(minFullBatchSize, len(q.nodes)/membersPerWrite); !isFull && !q.hasUrgentEntry {
+		linger = max(linger, q.lingerUntil-q.nextAppendAt)
+	}
+	return q.nextAppendAt + min(linger, GetMaxLinger(len(q.nodes)))
 }
 
 // flushEntries appends the queue as one batch. While a sync or the pacing delays it, the queue grows.
@@ -141,6 +147,8 @@ func (q *proposalQueue) flushEntries() {
 	case q.isPaused:
 	case now < q.getAppendTime():
 		q.scheduleFlush(q.getAppendTime())
+	// In a large group, a further batch would only lengthen the queue that delays the last one.
+	case GetMaxLinger(len(q.nodes)) > 0 && q.leader.isCommitLate(getAppendInterval(len(q.nodes))):
 	case !q.log.isSyncing():
 		// Every earlier entry is now in the synced log, which encodeSeal relies on.
 		batch := q.entries

@@ -12,7 +12,7 @@ import (
 func (g *group) sendRaftMessage(message *pb.Message) {
 	member, kind := int(message.GetTo()-1), message.GetType()
 	isEmptyAppend := kind == pb.MsgApp && len(message.GetEntries()) == 0
-	if g.isRetired || isEmptyAppend && !g.leader.takeAppendProbe(member) || kind == pb.MsgHeartbeat && !g.leader.takeHeartbeat(member) {
+	if g.isRetired || isEmptyAppend && !g.leader.takeAppendProbe(member) || kind == pb.MsgHeartbeat && !g.leader.takeHeartbeat(member, message.GetCommit()) {
 		return
 	}
 	converted := &wire.RaftMessage{
@@ -30,7 +30,7 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 				envelope.Class = wire.ClassWrite
 			}
 		}
-		if !g.leader.takeAppend(member, converted.Entries) {
+		if !g.leader.takeAppend(member, converted) {
 			return
 		}
 	case pb.MsgAppResp:

@@ -24,18 +24,21 @@ const (
 type repeatLimiter struct {
 	firstIndex   uint64
 	nextRepeatAt time.Duration
+	// timeout doubles with each repeat.
+	timeout time.Duration
 }
 
-// takeSend reports whether entries may be sent now. The first repeat is not delayed.
-func (l *repeatLimiter) takeSend(entries []wire.Entry, now time.Duration) bool {
+// takeSend reports whether entries may be sent now. The first repeat waits for timeout.
+func (l *repeatLimiter) takeSend(entries []wire.Entry, now, timeout time.Duration) bool {
 	switch size := getEntriesSize(entries); {
 	case size <= env.FragmentSize:
 	case entries[0].Position.Index != l.firstIndex:
-		*l = repeatLimiter{firstIndex: entries[0].Position.Index}
+		*l = repeatLimiter{firstIndex: entries[0].Position.Index, nextRepeatAt: now + timeout, timeout: timeout}
 	case now < l.nextRepeatAt:
 		return false
 	default:
-		l.nextRepeatAt = now + min(time.Duration(size)*time.Second/repeatBytesPerSecond, maxRepeatDelay)
+		l.timeout = min(max(2*l.timeout, timeout), maxRepeatDelay)
+		l.nextRepeatAt = now + min(max(time.Duration(size)*time.Second/repeatBytesPerSecond, l.timeout), maxRepeatDelay)
 	}
 	return true
 }
