@@ -224,7 +224,7 @@ func (s *Store) FindRecord(operation Operation, row *wire.Page, key string, done
 			searchPage(data, err)
 		})
 		return
-	case !isFetching && lookupCount%pageFetchThreshold == 0:
+	case !isFetching && lookupCount%pageFetchThreshold == 0 && s.mayFetchPage(reference, lookupCount):
 		untraced := operation
 		untraced.Trace = nil
 		s.Get(untraced, reference, func([]byte, error) {})
@@ -239,6 +239,12 @@ func (s *Store) FindRecord(operation Operation, row *wire.Page, key string, done
 		}
 		return isFound
 	}, func() { done(wire.Record{}, api.ErrUnavailable) })
+}
+
+// mayFetchPage reports whether to fetch a page after lookupCount lookups. While round trips wait in queues, those must
+// have been as many as the datagrams of the page, because most pages save fewer datagrams than they cost.
+func (s *Store) mayFetchPage(reference *wire.Reference, lookupCount int) bool {
+	return s.endpoint.GetQueueDelay() <= rpc.MaxBulkQueueDelay || lookupCount >= env.GetFragmentCount(int(reference.Size))
 }
 
 // deriveRecordSeed returns the cache key of the result of a lookup. A page is immutable, so that result never changes.

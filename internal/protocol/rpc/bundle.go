@@ -8,6 +8,7 @@ const maxBundleSize = 48 << 10
 // bundle holds the messages for one node until the end of the event batch.
 type bundle struct {
 	payloads  [][]byte
+	calls     []*call
 	byteCount int
 }
 
@@ -24,7 +25,7 @@ func (c Caller) ReplyBundled(body wire.Value) {
 }
 
 // sendBundled adds envelope to the node's bundle, which has the class of its first message.
-func (e *Endpoint) sendBundled(to wire.NodeID, envelope wire.Envelope) {
+func (e *Endpoint) sendBundled(to wire.NodeID, envelope wire.Envelope, calls ...*call) {
 	if to == e.Self {
 		e.SendEnvelope(to, envelope)
 		return
@@ -38,11 +39,11 @@ func (e *Endpoint) sendBundled(to wire.NodeID, envelope wire.Envelope) {
 		e.bundles[to] = pending
 		e.Clock.RunAfterBatch(func() {
 			if delete(e.bundles, to); len(pending.payloads) == 1 {
-				e.Network.Send(to, payload)
+				e.sendMessage(&envelope, outgoingMessage{to: to, payload: payload, calls: pending.calls})
 			} else {
-				e.SendEnvelope(to, wire.Envelope{Class: envelope.Class, IsReply: envelope.IsReply, Body: &wire.Bundle{Payloads: pending.payloads}})
+				e.sendEnvelope(to, wire.Envelope{Class: envelope.Class, IsReply: envelope.IsReply, Body: &wire.Bundle{Payloads: pending.payloads}}, pending.calls...)
 			}
 		})
 	}
-	pending.payloads, pending.byteCount = append(pending.payloads, payload), pending.byteCount+len(payload)
+	pending.payloads, pending.calls, pending.byteCount = append(pending.payloads, payload), append(pending.calls, calls...), pending.byteCount+len(payload)
 }

@@ -25,20 +25,24 @@ const (
 func (e *Endpoint) CheckCongestion() bool {
 	if now := e.Clock.Now(); now >= e.nextPingAt && len(e.activePeers) > 0 {
 		e.nextPingAt = now + max(minPingInterval, 2*e.RoundTrip.Excess.GetMean())
-		e.pingPeer(e.drawMeasuredPeer(), func() {})
+		// Only a measured peer reveals queueing.
+		e.pingPeer(e.drawPeer(func(peer wire.NodeID) bool { return e.RoundTrip.peers[peer].hasDistance() }), func() {})
 	}
 	return e.GetQueueDelay() > maxQueueDelay
 }
 
-// drawMeasuredPeer returns a random active peer. It prefers a measured one, because no other reveals queueing.
-func (e *Endpoint) drawMeasuredPeer() (peer wire.NodeID) {
+// drawPeer returns a random active peer, if possible one that satisfies isPreferred. Without one it returns this node.
+func (e *Endpoint) drawPeer(isPreferred func(wire.NodeID) bool) wire.NodeID {
+	if len(e.activePeers) == 0 {
+		return e.Self
+	}
 	first := e.Random.IntN(len(e.activePeers))
 	for offset := range e.activePeers {
-		if peer = e.activePeers[(first+offset)%len(e.activePeers)]; e.RoundTrip.peers[peer].hasDistance() {
-			break
+		if peer := e.activePeers[(first+offset)%len(e.activePeers)]; isPreferred(peer) {
+			return peer
 		}
 	}
-	return peer
+	return e.activePeers[first]
 }
 
 // GetQueueDelay returns the part of the mean round trip that neither distance nor jitter explains. It may be negative.

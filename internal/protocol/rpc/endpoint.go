@@ -38,6 +38,8 @@ type Endpoint struct {
 	bundles       map[wire.NodeID]*bundle
 	deferredSync  deferredSyncDisk
 	formats       formatState
+
+	writeQueue, maintenanceQueue *bulkQueue
 }
 
 // call is a request that has not been answered.
@@ -79,6 +81,7 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 		MinReportedWait: minLongWait,
 	}
 	e.deferredSync.Disk, e.Disk = environment.Disk, &e.deferredSync
+	e.writeQueue, e.maintenanceQueue = newBulkQueue(e, writeQueueTolerance), newBulkQueue(e, maintenanceQueueTolerance)
 	Handle(e, e.handleWaitNotice)
 	Handle(e, e.handleStopNotice)
 	Handle(e, func(caller Caller, request *wire.PingRequest) {
@@ -140,12 +143,15 @@ func (e *Endpoint) Notify(to wire.NodeID, class wire.Class, body wire.Value) {
 }
 
 // SendEnvelope sends one message.
-func (e *Endpoint) SendEnvelope(to wire.NodeID, envelope wire.Envelope) {
+func (e *Endpoint) SendEnvelope(to wire.NodeID, envelope wire.Envelope) { e.sendEnvelope(to, envelope) }
+
+// sendEnvelope takes the call whose request envelope is, if any.
+func (e *Endpoint) sendEnvelope(to wire.NodeID, envelope wire.Envelope, calls ...*call) {
 	if to == e.Self {
 		e.Clock.RunAfterBatch(func() { e.dispatch(to, envelope) })
 		return
 	}
-	e.Network.Send(to, e.encodeMessage(envelope))
+	e.sendMessage(&envelope, outgoingMessage{to: to, payload: e.encodeMessage(envelope), calls: calls})
 }
 
 // HandleMessage counts and dispatches a message from a peer.
@@ -216,17 +222,21 @@ func (e *Endpoint) startCall(request *call, class wire.Class, deadline time.Dura
 	e.nextRequestID++
 	request.id, request.sentAt, request.distance = e.nextRequestID, e.Clock.Now(), e.RoundTrip.GetDistance(request.to)
 	e.calls[request.id] = request
-	if request.latency != nil && request.to != e.Self {
-		e.watchCall(request)
-	}
 	envelope := wire.Envelope{Class: class, RequestID: request.id, Body: body}
 	if timeout := deadline - request.sentAt; timeout <= wire.MaxTimeout {
 		envelope.Timeout = max(timeout, time.Millisecond)
 	}
 	if request.isBundled {
-		e.sendBundled(request.to, envelope)
+		e.sendBundled(request.to, envelope, request)
 	} else {
-		e.SendEnvelope(request.to, envelope)
+		e.sendEnvelope(request.to, envelope, request)
+	}
+}
+
+// recordSentCall starts the measurement of a request that leaves for another node now.
+func (e *Endpoint) recordSentCall(request *call) {
+	if request.sentAt = e.Clock.Now(); request.latency != nil && request.onReply != nil {
+		e.watchCall(request)
 	}
 }
 

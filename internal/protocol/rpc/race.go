@@ -58,6 +58,9 @@ type Race struct {
 	roundCount                 int
 	retryCount                 int
 	isFinished                 bool
+	// queuedCount is the number of calls that wait for the bulk window. Their wait is accounted for until queuedAt.
+	queuedCount int
+	queuedAt    time.Duration
 }
 
 // StartRace runs the first round of race.
@@ -115,6 +118,10 @@ func (r *Race) chargeLateTimer() {
 func (r *Race) startHedge() {
 	r.chargeLateTimer()
 	clock, minDuration := r.endpoint.Clock, r.getMinRoundDuration()
+	if r.isAwaitingWindow() {
+		r.scheduleHedge(MaxBulkQueueDelay)
+		return
+	}
 	if wait := min(r.distantReplyAt, r.Deadline) - clock.Now(); wait > 0 {
 		r.scheduleHedge(wait)
 		return

@@ -76,6 +76,12 @@ func (r *receiver) scheduleResendRequests() {
 	}
 }
 
+// selectRequestedFragments returns the bitmap of the fragments that a later one has overtaken, and of the last one. Those
+// between may only wait in a queue, which their copies would lengthen. If they are lost, the last one shows that.
+func selectRequestedFragments(receivedBitmap uint64, fragmentCount int) uint64 {
+	return (1<<bits.Len64(receivedBitmap) - 1 | 1<<(fragmentCount-1)) &^ receivedBitmap
+}
+
 func (r *receiver) sendResendRequests() {
 	r.mutex.Lock()
 	now := r.getTime()
@@ -85,13 +91,14 @@ func (r *receiver) sendResendRequests() {
 			continue
 		}
 		p, fragmentCount := r.peers[message.key.from], env.GetFragmentCount(len(message.payload))
-		if p == nil || !message.budget.TakeRequest(fragmentCount-bits.OnesCount64(message.receivedBitmap), fragmentCount) {
+		requested := selectRequestedFragments(message.receivedBitmap, fragmentCount)
+		if p == nil || !message.budget.TakeRequest(bits.OnesCount64(requested), fragmentCount) {
 			delete(r.reassembler.awaited, message)
 			continue
 		}
 		message.activeAt = now
 		request := binary.BigEndian.AppendUint64(make([]byte, 0, resendPayloadSize), message.key.id)
-		r.enqueueFrame(p, frame{kind: frameResend, payload: binary.BigEndian.AppendUint64(request, ^message.receivedBitmap)})
+		r.enqueueFrame(p, frame{kind: frameResend, payload: binary.BigEndian.AppendUint64(request, requested)})
 	}
 	r.isResendTimerRunning = false
 	r.scheduleResendRequests()

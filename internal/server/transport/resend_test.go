@@ -11,6 +11,7 @@ func TestOnlyLostFragmentsAreResent(t *testing.T) {
 	const fragmentCount = 40
 	for name, isLost := range map[string]map[int64]bool{
 		"first": {1: true}, "last": {fragmentCount: true}, "also when resent": {7: true, 9: true, fragmentCount + 1: true},
+		"last three": {fragmentCount - 2: true, fragmentCount - 1: true, fragmentCount: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			proxy := startProxy(t)
@@ -24,6 +25,23 @@ func TestOnlyLostFragmentsAreResent(t *testing.T) {
 				t.Fatalf("%d fragments were sent for a message of %d", count, fragmentCount)
 			}
 		})
+	}
+}
+
+func TestFragmentsThatMayWaitInAQueueAreNotRequested(t *testing.T) {
+	for _, test := range []struct {
+		fragmentCount      int
+		received, expected uint64
+	}{
+		{6, 0b000011, 0b100000},
+		{6, 0b001001, 0b100110},
+		{6, 0b100011, 0b011100},
+		{64, 1, 1 << 63},
+		{64, 1 << 63, 1<<63 - 1},
+	} {
+		if requested := selectRequestedFragments(test.received, test.fragmentCount); requested != test.expected {
+			t.Errorf("with %b of %d fragments, requested = %b, expected %b", test.received, test.fragmentCount, requested, test.expected)
+		}
 	}
 }
 

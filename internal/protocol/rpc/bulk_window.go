@@ -1,0 +1,102 @@
+package rpc
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// journal/bulk-window.md has the measurements.
+const (
+	// The sizes of a window are in datagrams.
+	minBulkWindowSize, maxBulkWindowSize = 64, 16384
+	// A ping that waits for over MaxBulkQueueDelay halves the window, and a faster one may double it.
+	MaxBulkQueueDelay = 10 * time.Millisecond
+	// The first reply to two pings rarely waits for a blocked or paused peer.
+	bulkPingCount = 2
+	// A window that lasts for bulkWindowLifetime cannot have built a queue, so it is renewed without a ping.
+	bulkWindowLifetime = 200 * time.Millisecond
+	// Maintenance yields to a shorter queue than writes do.
+	writeQueueTolerance, maintenanceQueueTolerance = 40 * time.Millisecond, 4 * time.Millisecond
+	maxBulkPause                                   = time.Second
+)
+
+// bulkWindow keeps writes or maintenance from filling this node's link, behind whose queue its reads would wait.
+//
+// After each window of datagrams it pings near peers. A ping passes the same queue, so a reply proves that the datagrams
+// have left, and only that opens the next window. The link thus holds about one window, whatever its rate.
+type bulkWindow struct {
+	endpoint *Endpoint
+	// tolerance is the standing queue delay at which the pause between two windows equals that delay.
+	tolerance  time.Duration
+	hasBacklog func() bool
+	// onOpen runs at the end of each wait.
+	onOpen func()
+
+	size int
+	// freeCount is negative after a message that was larger than the rest of the window.
+	freeCount int
+	openedAt  time.Duration
+	isWaiting bool
+}
+
+func (w *bulkWindow) isOpen() bool {
+	if !w.isWaiting && (w.size == 0 || w.endpoint.Clock.Now() >= w.openedAt+bulkWindowLifetime+w.getPause()) {
+		w.resetSize(minBulkWindowSize)
+	}
+	return w.freeCount > 0
+}
+
+func (w *bulkWindow) resetSize(size int) {
+	w.size = min(max(size, minBulkWindowSize), maxBulkWindowSize)
+	w.freeCount, w.openedAt, w.isWaiting = w.size, w.endpoint.Clock.Now(), false
+}
+
+// getPause grows with the square of the delay that nearly all round trips have. Many nodes share a link, and one window
+// of each in every round trip would keep it full.
+func (w *bulkWindow) getPause() time.Duration {
+	e := w.endpoint
+	delay := min(max(0, e.RoundTrip.commonDelay.roundTrip-e.getUncongestedExcess()), maxBulkPause)
+	return min(delay*delay/w.tolerance, maxBulkPause)
+}
+
+// chargeDatagrams must follow their Send, so that the pings do too.
+func (w *bulkWindow) chargeDatagrams(count int) {
+	if w.freeCount -= count; w.freeCount > 0 || w.isWaiting {
+		return
+	}
+	w.isWaiting = true
+	e := w.endpoint
+	race := &Race{Class: wire.ClassBackground, Delay: e.RoundTrip.Excess.GetTimeout(), Deadline: e.Clock.Now() + pingTimeout}
+	race.OnTimeout = func() { w.openAfter(0, minBulkWindowSize) }
+	race.RunRound = func(int) {
+		for range bulkPingCount {
+			peer, sentAt := e.drawPeer(func(peer wire.NodeID) bool { return e.RoundTrip.IsNear(peer) && !e.IsSuspected(peer) }), e.Clock.Now()
+			race.Poll(peer, &wire.PingRequest{}, func(wire.Value) {
+				race.Finish()
+				w.recordRoundTrip(peer, e.Clock.Now()-sentAt)
+			})
+		}
+	}
+	e.StartRace(race)
+}
+
+func (w *bulkWindow) recordRoundTrip(peer wire.NodeID, roundTrip time.Duration) {
+	e, size := w.endpoint, w.size
+	if peer != e.Self {
+		e.observeRoundTrip(peer, roundTrip)
+	}
+	if roundTrip-e.RoundTrip.GetDistance(peer)-e.getUncongestedExcess() > MaxBulkQueueDelay {
+		size /= 2
+	} else if w.hasBacklog() {
+		size *= 2
+	}
+	w.openAfter(w.getPause(), size)
+}
+
+func (w *bulkWindow) openAfter(pause time.Duration, size int) {
+	w.endpoint.Clock.RunAfter(pause, func() {
+		w.resetSize(size)
+		w.onOpen()
+	})
+}

@@ -1,0 +1,163 @@
+package rpc
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
+)
+
+const bulkMessageDatagramCount = 20
+
+// bulkNetwork is a testNetwork whose client has a link of its own.
+type bulkNetwork struct {
+	*testNetwork
+	link *simenv.Host
+	// sent has the client's messages other than pings, in order.
+	sent []wire.Envelope
+}
+
+func newBulkNetwork(t *testing.T, packetRate float64) *bulkNetwork {
+	n := &bulkNetwork{testNetwork: newTestNetwork(t)}
+	n.link = n.NewHost(packetRate, time.Minute)
+	n.GetMachine(0).Host = n.link
+	for peer := wire.NodeID(1); peer <= 3; peer++ {
+		n.GetMachine(peer).Host = n.NewHost(math.Inf(1), time.Minute)
+	}
+	n.Network.Filter = func(message simenv.Message) simenv.Verdict {
+		envelope, err := wire.DecodeMessage(message.Payload)
+		if _, isPing := envelope.Body.(*wire.PingRequest); err == nil && message.From == 0 && !isPing {
+			n.sent = append(n.sent, envelope)
+		}
+		return simenv.Deliver
+	}
+	n.runOn(0, func() { n.client.SetRoster([]wire.Node{{ID: 0}, {ID: 1}, {ID: 2}, {ID: 3}}) })
+	// The estimates start on an idle link.
+	for range 20 {
+		n.measureRoundTrip()
+	}
+	return n
+}
+
+func newBulkMessage() wire.Value {
+	return &wire.GetReply{Data: make([]byte, (bulkMessageDatagramCount-1)*env.FragmentSize+100)}
+}
+
+func (n *bulkNetwork) sendBurst(class wire.Class, messageCount int) {
+	n.runOn(0, func() {
+		for index := range messageCount {
+			n.client.Notify(wire.NodeID(1+index%3), class, newBulkMessage())
+		}
+	})
+}
+
+// measureRoundTrip returns the time that a read's request and reply take, or pingTimeout.
+func (n *bulkNetwork) measureRoundTrip() time.Duration {
+	startedAt, roundTrip := n.Now(), pingTimeout
+	n.runOn(0, func() { n.client.pingPeer(1, func() { roundTrip = n.Now() - startedAt }) })
+	for roundTrip == pingTimeout && n.Now() < startedAt+pingTimeout {
+		n.RunFor(5 * time.Millisecond)
+	}
+	return roundTrip
+}
+
+func TestBurstOfBulkMessagesLeavesAShortQueueAndArrivesWhole(t *testing.T) {
+	const packetRate, messageCount = 4000, 100
+	for _, class := range []wire.Class{wire.ClassWrite, wire.ClassMaintenance} {
+		n := newBulkNetwork(t, packetRate)
+		startedAt, maxRoundTrip := n.Now(), time.Duration(0)
+		for n.sendBurst(class, messageCount); n.Now() < startedAt+3*time.Second; {
+			maxRoundTrip = max(maxRoundTrip, n.measureRoundTrip())
+		}
+		// The burst occupies the link for 500 ms.
+		if maxRoundTrip > 50*time.Millisecond || len(n.sent) != messageCount {
+			t.Errorf("class %d: a round trip took %v and %d messages left, expected at most 50ms and %d", class, maxRoundTrip, len(n.sent), messageCount)
+		}
+	}
+}
+
+func TestBulkWindowGrowsOnAFastLink(t *testing.T) {
+	const messageCount = 300
+	n := newBulkNetwork(t, 1e6)
+	n.Network.Conditions.Latency = simenv.Latency{Min: time.Millisecond, Max: time.Millisecond}
+	// A constant window would need 75 round trips.
+	n.sendBurst(wire.ClassMaintenance, messageCount)
+	if n.RunFor(30 * time.Millisecond); len(n.sent) != messageCount {
+		t.Errorf("%d messages left in 15 round trips, expected %d", len(n.sent), messageCount)
+	}
+}
+
+func TestReadsAndSmallMessagesPassABacklog(t *testing.T) {
+	n := newBulkNetwork(t, 1000)
+	n.sendBurst(wire.ClassMaintenance, 100)
+	n.sent = nil
+	n.runOn(0, func() {
+		n.client.Notify(1, wire.ClassRead, newBulkMessage())
+		n.client.Notify(1, wire.ClassMaintenance, &wire.Acknowledgement{})
+		n.client.Notify(1, wire.ClassWrite, newBulkMessage())
+	})
+	if len(n.sent) != 3 {
+		t.Errorf("%d messages passed a backlog of maintenance, expected a read, an acknowledgement and a write", len(n.sent))
+	}
+}
+
+func TestAppendsKeepTheirOrderInABacklog(t *testing.T) {
+	n := newBulkNetwork(t, 4000)
+	n.sendBurst(wire.ClassWrite, 10)
+	n.runOn(0, func() {
+		for term, class := range []wire.Class{wire.ClassWrite, wire.ClassMaintenance, wire.ClassWrite} {
+			n.client.Notify(2, class, &wire.RaftMessage{Term: uint64(term), Entries: []wire.Entry{{Command: make([]byte, 2000-1000*term)}}})
+		}
+	})
+	n.RunFor(time.Second)
+	var terms []uint64
+	for _, envelope := range n.sent {
+		if message, isRaft := envelope.Body.(*wire.RaftMessage); isRaft {
+			terms = append(terms, message.Term)
+		}
+	}
+	if !slices.Equal(terms, []uint64{0, 1, 2}) {
+		t.Errorf("the appends left in the order %v, expected 0, 1, 2", terms)
+	}
+}
+
+func TestRaceDoesNotRepeatAQueuedRequest(t *testing.T) {
+	// Only maintenance outlasts its deadline. The request of a write that has timed out is dropped.
+	for class, expectsAnswer := range map[wire.Class]bool{wire.ClassMaintenance: true, wire.ClassWrite: false} {
+		n, roundCount, isAnswered := newBulkNetwork(t, 4000), 0, false
+		n.sendBurst(class, 100)
+		race := &Race{Class: class, Latency: &n.client.RoundTrip.Excess, Deadline: n.client.Clock.Now() + 200*time.Millisecond}
+		race.RunRound = func(int) {
+			roundCount++
+			race.Call(1, &wire.PingRequest{Padding: make([]byte, minBulkSize)}, func(wire.Value) {
+				race.Finish()
+				isAnswered = true
+			})
+		}
+		n.runOn(0, func() { n.client.StartRace(race) })
+		for range 300 {
+			if n.RunFor(10 * time.Millisecond); n.client.IsSuspected(1) {
+				t.Fatalf("class %d: the wait in the queue raised a suspicion", class)
+			}
+		}
+		if roundCount != 1 || isAnswered != expectsAnswer || race.IsRunning() {
+			t.Errorf("class %d: %d rounds, isAnswered = %t, IsRunning = %t; expected 1, %t, false", class, roundCount, isAnswered, race.IsRunning(), expectsAnswer)
+		}
+	}
+}
+
+func TestBulkQueueIsBoundedWhileNoPeerAnswers(t *testing.T) {
+	n := newBulkNetwork(t, 1e6)
+	n.Network.Block([]wire.NodeID{1, 2, 3}, []wire.NodeID{0})
+	n.sendBurst(wire.ClassMaintenance, 1000)
+	if byteCount := n.client.maintenanceQueue.byteCount; byteCount == 0 || byteCount > maxBulkByteCount {
+		t.Fatalf("%d bytes are queued, expected 1 to %d", byteCount, maxBulkByteCount)
+	}
+	if n.RunFor(maxBulkWait + 2*pingTimeout); n.client.maintenanceQueue.hasBacklog() {
+		t.Errorf("%d bytes are queued after maxBulkWait", n.client.maintenanceQueue.byteCount)
+	}
+}
