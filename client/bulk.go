@@ -52,15 +52,26 @@ func (sharding Sharding) GetShard(key string) int {
 
 // GetSharding needs a token with the role write, admin or backup.
 func (client *Client) GetSharding(ctx context.Context) (Sharding, error) {
-	var document publicapi.ShardsResponse
-	err := client.sendQuery(ctx, http.MethodGet, publicapi.ShardsPath, nil, func(body []byte) bool {
-		return json.Unmarshal(body, &document) == nil && document.ShardCount > 0
-	})
+	document, err := client.fetchShards(ctx)
 	sharding := Sharding{ClusterID: document.ClusterID, ShardCount: document.ShardCount, TokenPrefix: string(document.TokenPrefix)}
 	if sharding.predecessors = strings.Join(document.Predecessors, " "); len(document.TokenPrefixes) > 1 {
 		sharding.furtherPrefixes = wire.NewPrefixList(document.TokenPrefixes[1:])
 	}
 	return sharding, err
+}
+
+// GetWriteDelay returns the time for which shards still refuse new write IDs after a recovery that may have lost
+// their results. It needs the same token as GetSharding.
+func (client *Client) GetWriteDelay(ctx context.Context) (time.Duration, error) {
+	document, err := client.fetchShards(ctx)
+	return time.Duration(document.WriteDelayMilliseconds) * time.Millisecond, err
+}
+
+func (client *Client) fetchShards(ctx context.Context) (document publicapi.ShardsResponse, err error) {
+	err = client.sendQuery(ctx, http.MethodGet, publicapi.ShardsPath, nil, func(body []byte) bool {
+		return json.Unmarshal(body, &document) == nil && document.ShardCount > 0
+	})
+	return document, err
 }
 
 // ListShards returns every shard, in ascending order.

@@ -1143,6 +1143,7 @@ components:
         cluster_id: {$ref: "#/components/schemas/ClusterID"}
         shard_count: {type: integer}
         token_prefix_base64: {type: string, format: byte}
+        write_delay_ms: {type: integer, description: The time for which shards still refuse new write IDs after a recovery.}
         token_prefixes: {type: array, items: {type: string}}
         predecessors: {type: array, items: {$ref: "#/components/schemas/ClusterID"}}
     TokenSnapshot:

@@ -20,7 +20,7 @@ A bare majority cannot form an ordinary successor, so silent members stay member
 **A second report.** A node keeps its differing log until it sees the acknowledgement, for which it polled every 2 s. A restart in between closed the shard again, which `TestUpgrade_DivergenceIsFoundBetweenPrograms` showed once the switch had moved its timing.
 The switch's descriptor now triggers that poll. A node that is down at the acknowledgement still reports again, which costs a second one.
 
-**Cost.** One rotation, and the greatest recorded lead of a write ID if a client's clock was ever over 2 s fast. Cursors and write IDs expire and open imports end even if nothing was lost, because no node can know that.
+**Cost.** One rotation, and the greatest recorded lead of a write ID if a client's clock was ever over 2 s fast. A switch of the system shard [refuses write IDs for 5 minutes](write-id-horizon.md). Cursors and write IDs expire and open imports end even if nothing was lost, because no node can know that.
 The epochs in references take 4 bytes instead of 1 or 2.
 
 **Limits,** all reasoned.
@@ -29,6 +29,5 @@ The epochs in references take 4 bytes instead of 1 or 2.
 - A leader that still runs the previous program does not switch.
 - A seal that was already in the log at the waiver may commit first. Its successor then switches only if it needs the waiver too, as it does below 10 nodes.
 - A delayed copy of a lost write without an ID is not refused, as it is after a reset.
-- A waiver of the system shard can [lose the record of a fast clock](bug-waiver-keeps-fast-write-id.md), which a test shows.
 - A restore that was running keeps its generation, and may have lost keys. Repeat it.
 - The catalog does not record the new generation, which is the clock's. A later reset takes a greater one from its own clock.

@@ -7,8 +7,11 @@
 | End | Horizon | Until then |
 |---|---|---|
 | A backup or a retirement | The newest ID in the shards' results, saved or failed | The restore or the retirement waits. |
-| A reset | The greatest lead in the catalog | The shard stays closed. |
-| A generation switch | The greatest lead in the catalog, [which can be lost too](bug-waiver-keeps-fast-write-id.md) | The shard stays closed. |
+| A reset or a generation switch | The greatest lead in the catalog | The shard stays closed. |
+| The same, with a [switch of the system shard](bug-waiver-keeps-fast-write-id.md) | 5 minutes after that switch, which its epoch dates | A switched shard serves reads, and expires those IDs. A reset shard stays closed. |
+
+The first version used 5 minutes for every switch, and needed no catalog. It also refused the writes after an acknowledgement that had left the catalog intact, which failed 6 more simulations.
+The final one asks the system shard once for each member and group. While that shard is down, a switched shard refuses the IDs of those 5 minutes as unavailable.
 
 | Other option, not built | Verdict |
 |---|---|

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -91,6 +92,12 @@ func (r *seedRun) recoverWithoutMinority() {
 	for _, key := range keys {
 		r.retryUntil(deadline+progressTimeout, "no write was saved after the waiver", func(wire.NodeID) error {
 			write, err := r.Put(remaining[0], key, history.MinValueSize)
+			// Until the horizon, the shard must save a write without an ID.
+			if _, isBeforeHorizon := errors.AsType[*api.HorizonError](err); isBeforeHorizon {
+				write = r.NewPut(key, history.MinValueSize)
+				write.Request.ID = wire.WriteID{}
+				_, err = r.Attempt(remaining[0], write)
+			}
 			if shard := wire.GetShard(write.Request.Key, r.Config.ShardCount); err == nil && write.Result.Version <= lostVersion[shard] {
 				r.Fail(fmt.Errorf("a write has version %d after the waiver, but the lost history has reached %d", write.Result.Version, lostVersion[shard]))
 			}

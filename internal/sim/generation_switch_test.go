@@ -38,7 +38,7 @@ func TestWaivedNodeCannotReplaceTheRecoveredHistory(t *testing.T) {
 		f.saveVia(1, f.NewPut(1, inlineSize))
 		f.rotate(6)
 	})
-	write := f.saveVia(0, f.NewPut(0, inlineSize))
+	write := f.saveVia(0, f.newPutWithoutID(0))
 	f.Restart(2)
 	f.RunFor(recoveryTimeout)
 	f.acknowledgeDivergence()
@@ -55,7 +55,7 @@ func TestWaiverReusesNoVersionWriteIDOrImportRun(t *testing.T) {
 		result, err := f.Resolve(1, cancelled)
 		f.require(err == nil && result.Outcome == api.OutcomeFailed, "Resolve returned %+v and %v", result, err)
 	})
-	write := f.saveVia(0, f.NewPut(0, inlineSize))
+	write := f.saveVia(0, f.newPutWithoutID(0))
 	f.require(write.Result.Version > lost.Result.Version, "version %d follows the lost version %d", write.Result.Version, lost.Result.Version)
 	_, err := callNode(f, 0, func(operations api.Operations, done func(api.WriteResult, error)) {
 		operations.Write(cancelled.Request, done)

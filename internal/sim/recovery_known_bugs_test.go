@@ -76,7 +76,7 @@ func TestOldGroupIsNotConfirmedWithoutTheOnlyJoinedNode(t *testing.T) {
 func TestAcknowledgedDivergenceServesReadsWithFullDisks(t *testing.T) {
 	f := startSpanningFixture(t, 3)
 	f.loseWrites(func() { f.saveVia(1, f.NewPut(1, inlineSize)) })
-	write := f.saveVia(0, f.NewPut(0, inlineSize))
+	write := f.saveVia(0, f.newPutWithoutID(0))
 	f.Restart(2)
 	f.RunFor(recoveryTimeout)
 	f.setSpaceLevel(env.SpaceExhausted, []wire.NodeID{0, 1})

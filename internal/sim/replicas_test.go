@@ -159,7 +159,7 @@ func TestOnlyAnAdministratorEndsTheWaitForANode(t *testing.T) {
 		f.requireAwaitedNodes(0, 2)
 		f.waiveNodes(0, adminToken, 2)
 		f.requireValue(0, 0, write)
-		write = f.saveVia(1, f.NewPut(0, inlineSize))
+		write = f.saveVia(1, f.newPutWithoutID(0))
 	}
 	f.Restart(2)
 	f.requireValueOnAllNodes(write)
@@ -210,7 +210,7 @@ func TestDivergedReplicaConvergesAndIsReported(t *testing.T) {
 			f.SetLayoutFrozen(true)
 			f.requireAwaitedNodes(1, 0)
 			f.waiveNodes(1, f.Genesis.Tokens[0].Hash, 0)
-			write := f.saveVia(1, f.NewPut(0, inlineSize))
+			write := f.saveVia(1, f.newPutWithoutID(0))
 			f.Heal()
 			f.RunFor(recoveryTimeout)
 			f.requireUnavailable(0, 0)

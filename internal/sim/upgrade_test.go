@@ -335,7 +335,7 @@ func TestUpgrade_DivergenceIsFoundBetweenPrograms(t *testing.T) {
 		f.SetLayoutFrozen(true)
 		f.requireAwaitedNodes(1, 0)
 		f.waiveNodes(1, f.Genesis.Tokens[0].Hash, 0)
-		write := f.saveVia(1, f.NewPut(0, inlineSize))
+		write := f.saveVia(1, f.newPutWithoutID(0))
 		f.Heal()
 		f.RunFor(recoveryTimeout)
 		f.rotate(1)

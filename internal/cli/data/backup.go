@@ -197,7 +197,7 @@ Any node can have that state, so every node must answer, be removed, or be liste
 		}
 		shardOptions.shard, shardOptions.mayOverwrite = wire.ShardID(*shard), options.MayOverwrite
 		options.MayDropLostPages = *acceptsDataLoss
-		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
+		return flags.runWithWritableCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
 			if hasShard {
 				return restoreShard(ctx, command, flags, cluster, input, shardOptions)
 			}

@@ -82,7 +82,7 @@ It lists the skipped keys, and with --dry-run the others too. The exit code is 2
 		if err := command.parseFlags(*sinceText); err != nil {
 			return err
 		}
-		return command.flags.runWithCluster(command.Command, func(ctx context.Context, cluster bulk.Cluster) error {
+		return command.flags.runWithWritableCluster(command.Command, func(ctx context.Context, cluster bulk.Cluster) error {
 			return command.undoChanges(ctx, cluster, arguments[0])
 		})
 	}

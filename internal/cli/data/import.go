@@ -66,7 +66,7 @@ To divide the work among several machines, name the import:
 		} else if command.flags.part != "" {
 			return errors.New("--part needs --id, so that all parts share one start:\n" + namedImportExample)
 		}
-		return command.flags.runWithCluster(command.Command, func(ctx context.Context, cluster bulk.Cluster) error {
+		return command.flags.runWithWritableCluster(command.Command, func(ctx context.Context, cluster bulk.Cluster) error {
 			return command.importFile(ctx, cluster, arguments[0])
 		})
 	}

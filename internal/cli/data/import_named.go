@@ -43,7 +43,7 @@ or for 72 hours after its last use.`,
 	}
 	flags := addBulkFlags(command)
 	command.RunE = func(*cobra.Command, []string) error {
-		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
+		return flags.runWithWritableCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
 			run := client.NewImportRun(cluster.Sharding.ListShards())
 			return cluster.StartImport(ctx, run, func(client.ImportRunStatus) error {
 				return printResult(command, flags.isJSON, importIDDocument{run.ID}, "%s\n", run.ID)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +29,9 @@ only the present waits, and does not need the system shard. If no shard can conf
 it names a file that you must first create on one node.
 
 Each shard that recovers continues in a new generation: its feed cursors and write IDs expire, and its
-open imports end. Shard 0 can lose recent revocations, freezes and node changes, so repeat those.`,
+open imports end. Shard 0 can lose recent revocations, freezes and node changes, so repeat those.
+If shard 0 recovers, as it does below 10 nodes, the shards that recover with it refuse every write ID for
+5 minutes. Reads continue, and imports and restores wait.`,
 		Example: "  shiftkv node recover-without 2 --accept-data-loss",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -39,7 +42,7 @@ open imports end. Shard 0 can lose recent revocations, freezes and node changes,
 			return err
 		}
 		if !*acceptsDataLoss {
-			return errors.New("a recovery without these nodes may lose acknowledged writes, so it needs --accept-data-loss")
+			return errors.New("a recovery without these nodes may lose acknowledged writes, and can stop writes for 5 minutes, so it needs --accept-data-loss")
 		}
 		return s.recoverWithoutNodes(ctx, ids)
 	})
@@ -86,10 +89,16 @@ func (s *session) checkWaivedNodes(ctx context.Context, ids []wire.NodeID) error
 	return err
 }
 
+func (s *session) reportWriteDelay() {
+	s.reportf("Shards that recover together with shard 0 serve reads at once, but refuse write IDs until about %s.",
+		time.Now().Add(wire.MaxWriteIDLead).UTC().Format(time.RFC3339))
+}
+
 func (s *session) recoverWithoutNodes(ctx context.Context, ids []wire.NodeID) error {
 	if err := s.checkWaivedNodes(ctx, ids); err != nil {
 		return err
 	}
+	s.reportWriteDelay()
 	selection := adminapi.NodeSelection{IDs: ids}
 	waived, err := sendAction(ctx, s, adminapi.RecoverWithoutNodes, selection)
 	if err != nil {
@@ -120,7 +129,8 @@ func newAcknowledgeDivergenceCommand() *cobra.Command {
 		Short: "Open these shards again after their replicas have differed",
 		Long: `Accept that these shards may have lost acknowledged writes. They serve clients again in a new generation:
 their feed cursors and write IDs expire, and their open imports end. The nodes delete the logs that differ.
-It restores no write: have the publishers verify their recent writes, and for shard 0 verify the tokens and nodes.`,
+It restores no write: have the publishers verify their recent writes, and for shard 0 verify the tokens and nodes.
+If shard 0 is acknowledged, the shards that are acknowledged with it refuse every write ID for 5 minutes.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	return setRunner(command, func(ctx context.Context, s *session, arguments []string) error {
@@ -131,6 +141,9 @@ It restores no write: have the publishers verify their recent writes, and for sh
 				return fmt.Errorf("SHARD is %q, expected a shard number", argument)
 			}
 			selection.Shards = append(selection.Shards, wire.ShardID(shard))
+		}
+		if slices.Contains(selection.Shards, wire.SystemShard) {
+			s.reportWriteDelay()
 		}
 		_, err := sendAction(ctx, s, adminapi.AcknowledgeDivergence, selection)
 		return err

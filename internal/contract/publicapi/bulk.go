@@ -46,6 +46,8 @@ type ShardsResponse struct {
 	// TokenPrefixes are the key prefixes to which the request's token is limited, in ascending order. TokenPrefix is the first.
 	TokenPrefix   []byte   `json:"token_prefix_base64,omitempty"`
 	TokenPrefixes []string `json:"token_prefixes,omitempty"`
+	// WriteDelayMilliseconds is the time for which shards still refuse new write IDs after a recovery.
+	WriteDelayMilliseconds int64 `json:"write_delay_ms,omitempty"`
 }
 
 // VersionResponse is the body of GET /v1/shards/version.

@@ -156,6 +156,8 @@ type NodeStatus struct {
 	Nodes              []wire.Node
 	IsRelocationPaused bool
 	Succession         wire.Succession
+	// Until WriteIDHorizon, a shard may refuse new write IDs after a generation switch.
+	WriteIDHorizon wire.Timestamp
 	// Faults are those that the settings name.
 	Faults placement.Faults
 	// AbsentNodes have not answered for many epochs, so other nodes replace their copies.

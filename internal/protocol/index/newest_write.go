@@ -2,6 +2,15 @@ package index
 
 import "github.com/jorvik-press/shiftkv/internal/protocol/wire"
 
+// GetWriteIDHorizon returns the time below which the history that the last generation switch has ended may have decided a client's ID.
+func (s *State) GetWriteIDHorizon() wire.Timestamp {
+	if s.Metadata.DivergedEpoch == 0 {
+		return 0
+	}
+	// The switch has raised the floor to its own time, which bounds the result if the epoch is ahead of the clocks.
+	return min(s.Metadata.DivergedEpoch.GetWriteIDHorizon(), s.Metadata.WriteIDTime.Add(wire.MaxWriteIDLead))
+}
+
 // GetNewestWriteTime returns the latest time in a client's ID that the shard may have decided, or now if that is later.
 // The cluster time is at most upperBound.
 func (s *State) GetNewestWriteTime(now, upperBound wire.Timestamp) wire.Timestamp {

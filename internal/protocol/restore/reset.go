@@ -140,7 +140,9 @@ func (r *Resetter) FenceShard(shard wire.ShardID, done func(time.Duration, error
 			done(0, err)
 			return
 		}
-		lead := getMaxWriteIDLead(r.directory.Catalog)
+		// A generation switch of the system shard may have lost the record of a lead.
+		unrecordedLead := r.directory.Catalog.GetWriteIDHorizon().ToTime().Sub(reset.DrawnAt.ToTime())
+		lead := max(getMaxWriteIDLead(r.directory.Catalog), min(unrecordedLead, wire.MaxWriteIDLead))
 		switch progress, now := r.fences[reset.Group], r.endpoint.Clock.Now(); {
 		case progress == nil:
 			r.lease.StopRenewals(reset.CatalogVersion, func(confirmations lease.Confirmations, err error) {

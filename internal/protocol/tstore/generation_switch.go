@@ -2,6 +2,7 @@ package tstore
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -29,6 +30,8 @@ type generationSwitch struct {
 	// isRequested is set once this member has received the acknowledgement of a divergence as the leader.
 	isRequested  bool
 	proposedTerm uint64
+	// isCatalogCurrent is set once a read of the system shard that started in this group has succeeded.
+	isCatalogCurrent, isRefreshingCatalog bool
 }
 
 // needsSeal reports that step 1 is due in this group.
@@ -59,6 +62,52 @@ func (s *generationSwitch) refusesCommand(command *wire.Command) bool {
 	return !s.raft.hasLeader()
 }
 
+// checkHorizon returns the answer to a command with a client's ID that the lost history may have decided, and otherwise nil.
+// The floor covers the recorded leads. If the system shard has switched too, that record may be lost, so any permitted lead
+// counts. Only a current catalog can rule that out. See journal/write-id-horizon.md.
+func (s *generationSwitch) checkHorizon(command *wire.Command) wire.Value {
+	if !s.machine.hasState() {
+		return nil
+	}
+	state := s.machine.state
+	horizon := state.GetWriteIDHorizon()
+	if !hasClientIDBetween(command, state.Metadata.WriteIDTime, horizon) {
+		return nil
+	}
+	if !s.isCatalogCurrent {
+		s.refreshCatalog()
+		return &wire.Refusal{Reason: wire.RefusalUnavailable}
+	}
+	if horizon = min(horizon, s.directory.Catalog.GetWriteIDHorizon()); hasClientIDBetween(command, state.Metadata.WriteIDTime, horizon) {
+		return &wire.Result{Status: wire.StatusIDExpired, Version: wire.Version(horizon)}
+	}
+	return nil
+}
+
+func (s *generationSwitch) refreshCatalog() {
+	if !s.isRefreshingCatalog {
+		s.isRefreshingCatalog = true
+		s.hooks.RefreshCatalog(func(err error) { s.isRefreshingCatalog, s.isCatalogCurrent = false, err == nil })
+	}
+}
+
+// hasClientIDBetween reports that command decides a client's ID whose time is at least start, and below end.
+func hasClientIDBetween(command *wire.Command, start, end wire.Timestamp) bool {
+	isBetween := func(id wire.WriteID) bool {
+		return start <= id.GetTimestamp() && id.GetTimestamp() < end && !id.IsDerived()
+	}
+	switch body := command.Body.(type) {
+	case *wire.Write:
+		return isBetween(body.ID) || slices.ContainsFunc(command.Merged, func(merged wire.MergedWrite) bool { return isBetween(merged.Write.ID) })
+	case *wire.Cancel:
+		// The attempts of an import have no key, and their run is checked instead.
+		return body.Key != "" && isBetween(body.ID)
+	case *wire.ImportCommand:
+		return isBetween(body.ID)
+	}
+	return false
+}
+
 func (s *generationSwitch) getSuccessorEpoch() wire.Epoch {
 	if s.needsSeal() {
 		return s.address.Epoch.GetSwitchEpoch(cmp.Or(s.getTime(), s.endpoint.GetRecordedTime()))
@@ -82,7 +131,7 @@ func (s *generationSwitch) proposeIfDue() {
 	if !s.isPending() || s.proposedTerm == s.raft.term || s.machine.getApplied().Term != s.raft.term {
 		return
 	}
-	// The new floor must also expire the lost write IDs of a fast clock.
+	// The new floor must also expire the lost write IDs of a fast clock. checkHorizon covers a loss of that record.
 	isDataShard, now := s.address.Shard != wire.SystemShard, s.getTime()
 	if now == 0 || isDataShard && s.getAge() < s.directory.Catalog.Restore.MaxWriteIDLead {
 		return

@@ -46,6 +46,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		status.SetNextFormatFields(&state.Metadata)
 		status.ExpiresCurrentIDs = status.WriteIDFloor > s.endpoint.GetTimeBounds().Upper.Add(2*wire.MaxClockSkew)
 		status.NewestWriteTime = state.GetNewestWriteTime(s.endpoint.GetRecordedTime(), s.endpoint.GetTimeBounds().Upper)
+		status.NewestWriteTime = max(status.NewestWriteTime, min(state.GetWriteIDHorizon(), s.directory.Catalog.GetWriteIDHorizon()))
 		status.RollbackLimit, status.NeedsSalvage = g.quorums.RollbackLimit, state.NeedsSalvage()
 		status.DivergedEpoch = s.divergences.getUnacknowledgedEpoch(state)
 		if status.HasLeader {

@@ -64,6 +64,8 @@ type Hooks struct {
 	HoldsLease func(rosterVersion wire.Version) bool
 	// IsLeaseHeld reports whether this node has any lease. Unlike HoldsLease, it starts no renewal.
 	IsLeaseHeld func() bool
+	// RefreshCatalog brings the catalog up to a barrier that starts after the call.
+	RefreshCatalog func(done func(error))
 	// OnActiveMember, unless nil, runs before this node first votes or acknowledges an entry in a group.
 	OnActiveMember func()
 }

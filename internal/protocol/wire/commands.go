@@ -149,7 +149,8 @@ const (
 	StatusImportLimit
 )
 
-// Result is the result of a command. Version is set for an applied write or catalog change.
+// Result is the result of a command. Version is set for an applied write or catalog change. With StatusIDExpired,
+// it is zero or the Timestamp from which the shard accepts IDs after a generation switch.
 type Result struct {
 	Status  Status
 	Version Version

@@ -35,6 +35,14 @@ func (e Epoch) FollowsSwitchAfter(instant SwitchTime) bool {
 	return instant != 0 && e >= e.GetGeneration().GetFirstEpoch()+Epoch(instant)
 }
 
+// GetWriteIDHorizon returns the latest write ID that a history can have accepted if a generation switch has ended it at the
+// diverged epoch e. The record of the actual leads may be lost with that history. Without a switch, the result is in early 2025.
+func (e Epoch) GetWriteIDHorizon() Timestamp {
+	// The switch's epoch is e+1, and omits the fraction of its second.
+	seconds := Timestamp(e + 2 - e.GetGeneration().GetFirstEpoch())
+	return (generationOrigin + 1000*seconds).Add(MaxWriteIDLead)
+}
+
 // IsGenerationSwitch reports that the group's epoch is a result of GetSwitchEpoch.
 func (d *Descriptor) IsGenerationSwitch() bool {
 	return len(d.PredecessorNodes) > 0 && d.Group.Epoch > d.Predecessor.Epoch+1

@@ -29,6 +29,9 @@ func GetProblem(err error) *publicapi.Problem {
 	case errors.Is(err, api.ErrWriteIDReused):
 		return publicapi.ErrWriteIDReused
 	case errors.Is(err, api.ErrWriteIDExpired):
+		if refusal, isBeforeHorizon := errors.AsType[*api.HorizonError](err); isBeforeHorizon {
+			return publicapi.ErrWriteIDExpired.WithDetail("%v", refusal)
+		}
 		return publicapi.ErrWriteIDExpired
 	case errors.Is(err, api.ErrWriteIDInFuture):
 		return publicapi.ErrInvalidWriteID.WithDetail("%v", api.ErrWriteIDInFuture)

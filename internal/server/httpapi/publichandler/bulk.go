@@ -86,6 +86,7 @@ func (handler *Handler) serveShards(_ *listener.Request, token wire.Token, _ *qu
 		return listener.NewProblemResponse(nodeaccess.GetProblem(err))
 	}
 	document := publicapi.ShardsResponse{ClusterID: hex.EncodeToString(status.ClusterID[:]), ShardCount: status.ShardCount, Predecessors: status.Succession.Predecessors}
+	document.WriteDelayMilliseconds = int64(min(max(status.WriteIDHorizon-status.Time, 0), wire.Timestamp(wire.MaxWriteIDLead.Milliseconds())))
 	if token.Prefix != "" {
 		document.TokenPrefix, document.TokenPrefixes = []byte(token.Prefix), token.GetPrefixes()
 	}
