@@ -23,6 +23,7 @@ import (
 var (
 	hotNodeCount     = flag.Int("hot.nodes", 0, "run TestHotShardWithAFullState with this node count and the default group size")
 	hotSecondCount   = flag.Int("hot.seconds", loadWindowSeconds, "the virtual duration of the attack of TestHotShardWithAFullState")
+	hotRangeKeyCount = flag.Int("hot.range-keys", 20_000, "the number of stored keys in the range of the attack moving-range")
 	hotEpochDuration = flag.Duration("hot.epoch", 20*time.Second, "the epoch of TestHotShardWithAFullState, whose attack starts after 17 s")
 )
 
@@ -49,9 +50,9 @@ var hotShardAttacks = []hotShardAttack{
 	{name: "16-pages", needsFlag: true, drawKey: func(r *hotShardRun) (string, []byte) {
 		return r.drawAbsentKey(r.Random.IntN(16) * (keysPerShard / 16))
 	}},
-	{name: "moving-page", loadRatioBug: "bug-moving-hot-range", drawKey: func(r *hotShardRun) (string, []byte) {
-		const stride = 100_003
-		return r.drawAbsentKey(int(r.Now()/(100*time.Millisecond)) * stride % keysPerShard)
+	{name: "moving-page", drawKey: func(r *hotShardRun) (string, []byte) { return r.drawMovingKey(0) }},
+	{name: "moving-range", loadRatioBug: "bug-moving-hot-range", drawKey: func(r *hotShardRun) (string, []byte) {
+		return r.drawMovingKey(r.Random.IntN(*hotRangeKeyCount))
 	}},
 }
 
@@ -75,6 +76,12 @@ type hotShardRun struct {
 func (r *hotShardRun) drawAbsentKey(position int) (key string, expected []byte) {
 	r.absentKeyCount++
 	return r.content.completeKey(r.content.keys[position] + "/" + strconv.Itoa(r.absentKeyCount) + "-"), nil
+}
+
+// drawMovingKey is drawAbsentKey at offset from a position that changes every 100 ms.
+func (r *hotShardRun) drawMovingKey(offset int) (key string, expected []byte) {
+	const stride = 100_003
+	return r.drawAbsentKey((int(r.Now()/(100*time.Millisecond))*stride + offset) % keysPerShard)
 }
 
 func (r *hotShardRun) getStoredKey(position int) (key string, expected []byte) {
@@ -283,9 +290,6 @@ func TestHotShardWithAFullState(t *testing.T) {
 			// A large cluster takes tens of gigabytes.
 			if *hotNodeCount == 0 {
 				t.Parallel()
-			}
-			if attack.name == "absent" && nodeCount == 4096 && *profileSeedFlag == 301 {
-				attack.loadRatioBug = "bug-hot-shard-onset-loads-one-member"
 			}
 			run := startHotShardRun(t, nodeCount, shardCount, groupSize)
 			run.runAttack(attack)

@@ -14,7 +14,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
 	"github.com/jorvik-press/shiftkv/internal/lab/slowdown"
@@ -313,8 +312,7 @@ func TestShardWithMostWritesStaysWithinLoadRatio(t *testing.T) {
 	if *costNodeCount == 0 {
 		t.Skip("-cost.nodes is not set")
 	}
-	var violation error
-	for seed := uint64(1); seed <= 4 && violation == nil; seed++ {
+	for seed := uint64(1); seed <= 4; seed++ {
 		r := startCostRun(t, costProfile{*costNodeCount, 0, *costKeyCount, *costStoredCount, *costRoundTrip, seed})
 		nodes := r.ListNodes()
 		r.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
@@ -328,8 +326,7 @@ func TestShardWithMostWritesStaysWithinLoadRatio(t *testing.T) {
 		reads, _ := r.runReads(10 * time.Second)
 		r.require(r.GetFailure() == nil && reads.countMisses() == 0, "seed %d: %v, with the failure %v, expected no miss", seed, reads, r.GetFailure())
 		if ratio := r.getLoadRatio(startCounts, len(reads)); ratio > 4 {
-			violation = fmt.Errorf("seed %d: A3 is %.2f, expected at most 4", seed, ratio)
+			t.Errorf("seed %d: A3 is %.2f, expected at most 4", seed, ratio)
 		}
 	}
-	knownbug.ExpectFailure(t, "bug-hot-writes-exceed-load-ratio", violation)
 }

@@ -73,7 +73,11 @@ func (r *LocatedRange) ApplyUpdate(update *wire.RangeUpdate) *LocatedRange {
 	updated := *r
 	updated.Keys.End, updated.version = update.End, update.Version
 	if len(update.Added.Pages)+len(update.Added.Records) > 0 {
-		updated.setLocations(slices.Concat(r.Locations.Pages, update.Added.Pages), slices.Concat(r.Locations.Records, update.Added.Records))
+		// A full update can end before r does.
+		keys := wire.KeyRange{End: update.End}
+		updated.setLocations(
+			slices.DeleteFunc(slices.Concat(r.Locations.Pages, update.Added.Pages), func(page wire.Page) bool { return !keys.ContainsKey(page.Start) }),
+			slices.DeleteFunc(slices.Concat(r.Locations.Records, update.Added.Records), func(record wire.Record) bool { return !keys.ContainsKey(record.Key) }))
 	}
 	if updated.digest != update.Digest {
 		return nil

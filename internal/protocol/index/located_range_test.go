@@ -180,3 +180,23 @@ func BenchmarkLocate(b *testing.B) {
 		})
 	}
 }
+
+func TestFullUpdateShrinksTheRange(t *testing.T) {
+	s := newLocatedState(1, 60)
+	cached := &LocatedRange{}
+	for _, maxSize := range []int{1 << 20, 600} {
+		for range 30 {
+			s.writeKey()
+		}
+		update, _ := s.LocateRange(cached.BuildRequest(""), maxSize)
+		if cached = cached.ApplyUpdate(update); cached == nil {
+			t.Fatalf("an update of at most %d bytes dropped the range", maxSize)
+		}
+	}
+	if cached.Keys.End == "" {
+		t.Fatal("the last update was not full")
+	}
+	for position := 0; cached.Keys.ContainsKey(s.getKey(position)); position++ {
+		s.requireLocation(t, cached.Locations, s.getKey(position))
+	}
+}

@@ -1,6 +1,7 @@
 package readserver
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -12,12 +13,12 @@ import (
 )
 
 const (
-	// A batch names the keys of a range unless it has minRangeKeyCount of them, because a range costs more bytes.
+	// A batch fetches a range only for minRangeKeyCount keys, because a range costs more bytes than their names.
 	minRangeKeyCount = 3
 	// maxNamedKeyCount keeps a typical LocateReply within the datagrams of one message.
 	maxNamedKeyCount = 256
-	// relaysPerSlotMember is the number of a hot shard's relays whose batches one member of a slot takes.
-	relaysPerSlotMember = 16
+	// A batch names the key of a read that has waited for its range in maxDeferralCount batches.
+	maxDeferralCount = 2
 	// minLocateHedgeDelay exceeds the interval between the barriers of a wide slot.
 	minLocateHedgeDelay = 50 * time.Millisecond
 )
@@ -59,45 +60,68 @@ func (r *relay) locateBatch(reads []relayedRead) {
 		call.namedReads, call.request.Keys = append(call.namedReads, read), append(call.request.Keys, read.request.Key)
 		call.countRead(read)
 	}
+	if len(call.namedReads)+len(call.ranges) == 0 {
+		r.batcher.FinishBatch()
+		return
+	}
 	s.groups.CallMember(groupclient.MemberCall{
 		Shard: r.shard, Class: wire.ClassRead, Deadline: call.deadline, SlotWidth: call.request.SlotWidth, Latency: &s.locateLatency,
 		BuildRequest: call.buildRequest, Done: call.handleReply, Trace: call.trace, IsShardHot: r.kind != wire.RelayForKey,
 	})
 }
 
-// getLocateSlotWidth returns the number of members that share the batches of a hot shard's relays in one slot.
+// getLocateSlotWidth returns the number of members that share the batches of a hot shard's relays in one slot. Each
+// of them runs barriers, and too few cannot send the ranges. The square root balances the two.
 func (s *Server) getLocateSlotWidth(shard wire.ShardID) uint8 {
 	relayCount := s.getRelayCount() / s.getRelaySlowdown()
 	if !s.directory.GetDescriptor(shard).AllowsNearMembers() {
 		relayCount *= s.endpoint.RoundTrip.GetSiteCount()
 	}
-	return uint8(min(1+(relayCount-1)/relaysPerSlotMember, s.directory.Catalog.Roster.GroupSize))
+	return uint8(min(int(math.Ceil(math.Sqrt(float64(relayCount)/2))), s.directory.Catalog.Roster.GroupSize))
 }
 
 // addRanges takes reads in key order, and returns those whose keys the request must name, in that order.
 func (call *locateCall) addRanges(reads []*mergedRead) (remaining []*mergedRead) {
-	s, shard := call.relay.server, call.relay.shard
-	for table := &s.shards[shard].ranges; len(reads) > 0; {
+	for table := &call.relay.server.shards[call.relay.shard].ranges; len(reads) > 0; {
 		_, keys := table.findRange(reads[0].request.Key)
 		count := 1
 		for count < len(reads) && keys.ContainsKey(reads[count].request.Key) {
 			count++
 		}
-		var added rangeReads
-		if table.hasRanges() && count*int(s.config.ReadWeight) >= minRangeKeyCount {
-			added.query = s.rangeCache.startQuery(s.endpoint.Clock.Now(), shard, keys)
+		if table.hasRanges() {
+			remaining = append(remaining, call.addRange(keys, reads[:count])...)
+		} else {
+			remaining = reads
 		}
-		for _, read := range reads[:count] {
-			if added.query == nil || read.hasMissedRange || !added.query.request.Keys.ContainsKey(read.request.Key) {
-				remaining = append(remaining, read)
-			} else {
-				added.reads = append(added.reads, read)
-				call.countRead(read)
-			}
+		reads = reads[count:]
+	}
+	return remaining
+}
+
+// addRange is addRanges for the reads of one range of the table. Reads that a running query will cache wait for a later batch.
+func (call *locateCall) addRange(keys wire.KeyRange, reads []*mergedRead) (remaining []*mergedRead) {
+	s, shard := call.relay.server, call.relay.shard
+	weight := len(reads) * int(s.config.ReadWeight)
+	if weight == 1 {
+		return reads
+	}
+	span := keySpan{reads[0].request.Key, reads[len(reads)-1].request.Key}
+	isFetching := s.rangeCache.isFetching(shard, span)
+	added := rangeReads{query: s.rangeCache.startQuery(s.endpoint.Clock.Now(), shard, keys, span, weight >= minRangeKeyCount && !isFetching)}
+	for _, read := range reads {
+		switch mayWait := read.deferralCount < maxDeferralCount; {
+		case mayWait && added.query != nil && added.query.request.Keys.ContainsKey(read.request.Key):
+			added.reads = append(added.reads, read)
+			call.countRead(read)
+		case mayWait && isFetching:
+			read.deferralCount++
+			call.relay.deferReads(read)
+		default:
+			remaining = append(remaining, read)
 		}
-		if reads = reads[count:]; added.query != nil {
-			call.ranges, call.request.Ranges = append(call.ranges, added), append(call.request.Ranges, added.query.request)
-		}
+	}
+	if added.query != nil {
+		call.ranges, call.request.Ranges = append(call.ranges, added), append(call.request.Ranges, added.query.request)
 	}
 	return remaining
 }
@@ -134,12 +158,16 @@ func (call *locateCall) handleReply(body wire.Value) {
 	for position, waiting := range call.ranges {
 		confirmed := s.rangeCache.finishQuery(waiting.query, reply.Ranges[position])
 		for _, read := range waiting.reads {
-			if read.hasMissedRange = confirmed == nil || !confirmed.Keys.ContainsKey(read.request.Key); read.hasMissedRange {
-				r.deferReads(read)
-			} else {
+			if confirmed != nil && confirmed.Keys.ContainsKey(read.request.Key) {
 				s.endpoint.Counters.RangeReads += uint64(len(read.reads))
 				r.resolveRead(read, confirmed.Locations, reply.IsHot)
+				continue
 			}
+			// A member that has declined the range would probably decline it again.
+			if read.deferralCount++; reply.Ranges[position] == nil {
+				read.deferralCount = maxDeferralCount
+			}
+			r.deferReads(read)
 		}
 	}
 }

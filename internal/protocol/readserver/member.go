@@ -18,8 +18,8 @@ const (
 	memberNoticeDelay, relayNoticeDelay = 250 * time.Millisecond, 350 * time.Millisecond
 	maxShardRelayValueSize              = 2 << 10
 	// maxRangeUpdateSize lets an update fit the datagrams of one message. Above maxRangeByteRate, an update has
-	// at most minRangeUpdateSize, so a range that is written heavily ceases to be cached.
-	maxRangeUpdateSize, minRangeUpdateSize = 56 << 10, 2 << 10
+	// at most minRangeUpdateSize, so a range that is written heavily shrinks.
+	maxRangeUpdateSize, minRangeUpdateSize = 56 << 10, 8 << 10
 	// maxRangeByteRate is a fifth of a link of 100 Mbit/s. Ranges that filled the link would cause hedges, and so more ranges.
 	maxRangeByteRate = 2_500_000
 )

@@ -1,6 +1,7 @@
 package readserver
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -13,8 +14,7 @@ const (
 	// A cached range stops growing at maxRangeSize.
 	maxRangeSize        = 256 << 10
 	maxCachedRangeCount = 16
-	// maxExtensionCount bounds the running queries for keys that are not cached, which mostly fetch the same bytes.
-	// A first reply often takes longer than the interval between two batches.
+	// maxExtensionCount bounds the running queries for keys that are not cached.
 	maxExtensionCount = 2
 	// rangeLifetime exceeds a turn. It bounds the age of the holder lists, which an update does not renew. No answer depends on it.
 	rangeLifetime = 8 * shardTurnDuration
@@ -23,8 +23,9 @@ const (
 // rangeCache holds the locations of the ranges that this node relays, so that a batch costs a member one operation
 // for each range and not one for each key.
 type rangeCache struct {
-	entries        *simplelru.LRU[rangeID, cachedRange]
-	extensionCount int
+	entries *simplelru.LRU[rangeID, cachedRange]
+	// extensions has the running queries with isExtension.
+	extensions []*rangeQuery
 }
 
 type rangeID struct {
@@ -51,22 +52,44 @@ func newRangeCache() *rangeCache {
 	return &rangeCache{entries: entries}
 }
 
-// startQuery returns a query for keys or for a prefix of them, or nil. The caller must pass it to finishQuery.
-func (c *rangeCache) startQuery(now time.Duration, shard wire.ShardID, keys wire.KeyRange) *rangeQuery {
-	query := &rangeQuery{id: rangeID{shard, keys.Start}}
-	query.base, _ = c.entries.Get(query.id)
-	switch isCached, mayExtend := now < query.base.expiresAt, c.extensionCount < maxExtensionCount; {
-	case !isCached && !mayExtend:
-		return nil
-	case !isCached:
-		query.base, query.isExtension = cachedRange{&index.LocatedRange{Keys: keys}, now + rangeLifetime}, true
-	case mayExtend && query.base.located.Size < maxRangeSize && query.base.located.Keys.End != keys.End:
+// isFetching reports whether a running query asks for all of span.
+func (c *rangeCache) isFetching(shard wire.ShardID, span keySpan) bool {
+	return slices.ContainsFunc(c.extensions, func(query *rangeQuery) bool {
+		return query.id.shard == shard && query.request.Keys.ContainsKey(span.first) && query.request.Keys.ContainsKey(span.last)
+	})
+}
+
+// findBase returns the cached range that extends furthest, of those that start at or before first and end after start.
+func (c *rangeCache) findBase(now time.Duration, shard wire.ShardID, start, first string) (id rangeID, base cachedRange) {
+	for _, candidate := range c.entries.Keys() {
+		entry, _ := c.entries.Peek(candidate)
+		if end := entry.located.Keys.End; candidate.shard == shard && now < entry.expiresAt && candidate.start <= first && (end == "" || end > start) {
+			if id, base, start = candidate, entry, end; end == "" {
+				break
+			}
+		}
+	}
+	return id, base
+}
+
+// startQuery returns a query for span or for a part of it, or nil. If mayExtend allows, the query fetches what the cache
+// lacks of span.narrowRange(keys). The caller must pass it to finishQuery.
+func (c *rangeCache) startQuery(now time.Duration, shard wire.ShardID, keys wire.KeyRange, span keySpan, mayExtend bool) *rangeQuery {
+	keys, mayExtend = span.narrowRange(keys), mayExtend && len(c.extensions) < maxExtensionCount
+	query := &rangeQuery{}
+	query.id, query.base = c.findBase(now, shard, keys.Start, span.first)
+	switch base := query.base.located; {
+	case mayExtend && base == nil:
+		query.id, query.base, query.isExtension = rangeID{shard, keys.Start}, cachedRange{&index.LocatedRange{Keys: keys}, now + rangeLifetime}, true
+	case mayExtend && base.Size < maxRangeSize && !base.Keys.ContainsKey(span.last):
 		query.isExtension = true
+	case base != nil && base.Keys.ContainsKey(span.first):
+		keys.End = base.Keys.End
 	default:
-		keys.End = query.base.located.Keys.End
+		return nil
 	}
 	if query.request = query.base.located.BuildRequest(keys.End); query.isExtension {
-		c.extensionCount++
+		c.extensions = append(c.extensions, query)
 	}
 	return query
 }
@@ -74,9 +97,7 @@ func (c *rangeCache) startQuery(now time.Duration, shard wire.ShardID, keys wire
 // finishQuery returns the range in the state behind the query's own barrier, or nil. update may be nil. Only that range
 // may answer the batch: the barrier of any other query may have started before one of its reads arrived.
 func (c *rangeCache) finishQuery(query *rangeQuery, update *wire.RangeUpdate) (confirmed *index.LocatedRange) {
-	if query.isExtension {
-		c.extensionCount--
-	}
+	c.extensions = slices.DeleteFunc(c.extensions, func(running *rangeQuery) bool { return running == query })
 	if update == nil {
 		return nil
 	}

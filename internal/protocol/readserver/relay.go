@@ -35,16 +35,16 @@ type relayedRead struct {
 	caller    rpc.Caller
 	request   *wire.ReadRequest
 	arrivedAt time.Duration
-	// hasMissedRange is set once a reply's range has not covered the key, so the next batch names the key.
-	hasMissedRange bool
+	// deferralCount counts the batches in which the read has waited for a range in vain.
+	deferralCount int
 }
 
 // mergedRead is the reads of one key in a batch.
 type mergedRead struct {
-	request        wire.ReadRequest
-	reads          []relayedRead
-	operation      pstore.Operation
-	hasMissedRange bool
+	request       wire.ReadRequest
+	reads         []relayedRead
+	operation     pstore.Operation
+	deferralCount int
 	// waitingTrace is that of operation, or of the locateCall that it waits for. notice runs reportWait.
 	waitingTrace *rpc.Trace
 	notice       env.Timer
@@ -100,7 +100,7 @@ func (r *relay) mergeReads(reads []relayedRead) (merged []*mergedRead) {
 			r.startTrace(entry, read.arrivedAt)
 			entry.request.Weight, byKey[read.request.Key], merged = 0, entry, append(merged, entry)
 		}
-		entry.reads, entry.hasMissedRange = append(entry.reads, read), entry.hasMissedRange || read.hasMissedRange
+		entry.reads, entry.deferralCount = append(entry.reads, read), max(entry.deferralCount, read.deferralCount)
 		entry.operation.Deadline = max(entry.operation.Deadline, read.caller.GetDeadline(resolveTimeout))
 		entry.request.Weight += read.request.Weight
 		entry.request.OmitValue = entry.request.OmitValue && read.request.OmitValue
@@ -154,7 +154,7 @@ func (r *relay) answerReads(merged *mergedRead, reply *wire.ReadReply, reason wi
 func (r *relay) deferReads(merged *mergedRead) {
 	merged.notice.Stop()
 	for _, read := range merged.reads {
-		read.hasMissedRange = merged.hasMissedRange
+		read.deferralCount = merged.deferralCount
 		r.batcher.Add(read)
 	}
 }

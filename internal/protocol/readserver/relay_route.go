@@ -27,6 +27,8 @@ const (
 	spareRelayCount = 2
 	// maxNearDrawCount draws from the roster almost certainly include a near node, unless those are all draining.
 	maxNearDrawCount = 64
+	// A draw skips at most maxSkippedMemberCount members, because nearly all nodes of a small site can be members.
+	maxSkippedMemberCount = 2
 	// minShardRelayHedgeDelay lets a relay wait for its batch and a barrier, and hedge once itself.
 	minShardRelayHedgeDelay = 120 * time.Millisecond
 )
@@ -70,11 +72,12 @@ func (s *Server) sendRelayedRead(operation pstore.Operation, lookup wire.ReadReq
 	if route.kind == wire.RelayForShard {
 		latency = &s.shardRelayLatency
 		latency.Minimum = minShardRelayHedgeDelay - shardRelayInterval + s.getShardRelayInterval()
-		lookup.NeedsSplitKeys = s.isShardHot(operation.Shard) && s.shards[operation.Shard].ranges.getFreshSplitKeys(s.endpoint.Clock.Now()) == nil
+		// A relay has split keys only while the shard is hot.
+		lookup.NeedsSplitKeys = s.shards[operation.Shard].ranges.getFreshSplitKeys(s.endpoint.Clock.Now()) == nil
 	}
 	s.groups.CallMember(groupclient.MemberCall{
 		Shard: operation.Shard, Class: operation.Class, Deadline: operation.Deadline, Latency: latency, Trace: operation.Trace,
-		SelectRelay: func(group wire.GroupAddress) wire.NodeID { return s.selectRelay(route, group.ID) },
+		SelectRelay: func(group wire.GroupAddress) wire.NodeID { return s.selectRelay(route, group) },
 		BuildRequest: func(group wire.GroupAddress) wire.Value {
 			request := lookup
 			request.Group, request.Relay = group, route.kind
@@ -86,7 +89,7 @@ func (s *Server) sendRelayedRead(operation pstore.Operation, lookup wire.ReadReq
 }
 
 // selectRelay advances route to its next attempt.
-func (s *Server) selectRelay(route *relayRoute, group wire.GroupID) wire.NodeID {
+func (s *Server) selectRelay(route *relayRoute, group wire.GroupAddress) wire.NodeID {
 	switch attemptCount := len(route.tried); {
 	case route.kind == wire.RelayForSelf && attemptCount == 0:
 		route.tried = append(route.tried, s.endpoint.Self)
@@ -100,20 +103,30 @@ func (s *Server) selectRelay(route *relayRoute, group wire.GroupID) wire.NodeID 
 	return relay
 }
 
-// listRelays returns the relay of the current turn and its standbys. Each advances by one node in a turn.
-func (s *Server) listRelays(route *relayRoute, group wire.GroupID) []wire.NodeID {
-	order, offsets := s.directory.Catalog.Roster.Order, rand.NewPCG(route.seed, uint64(group))
+// listRelays returns the relay of the current turn and its standbys. Each advances by one node in a turn. It skips
+// the members, which have the highest load already.
+func (s *Server) listRelays(route *relayRoute, group wire.GroupAddress) []wire.NodeID {
+	order, offsets := s.directory.Catalog.Roster.Order, rand.NewPCG(route.seed, uint64(group.ID))
 	turnMillis := uint64(groupclient.SlotDuration.Milliseconds())
 	if route.kind == wire.RelayForShard {
 		turnMillis = uint64(shardTurnDuration.Milliseconds()) * uint64(s.getRelaySlowdown())
 	}
 	// Each relay has a phase of its own, so that the ranges are not all fetched at once.
 	turn := (s.endpoint.GetSlotTimestamp() + offsets.Uint64()%turnMillis) / turnMillis
+	members := s.directory.GetMembers(group.Shard)
 	relays := make([]wire.NodeID, len(route.tried)+1+spareRelayCount)
 	for position := range relays {
+		nearCount := 0
 		for range maxNearDrawCount {
-			relays[position] = order[(offsets.Uint64()+turn+laneDistance*uint64(route.lane))%uint64(len(order))]
-			if len(route.tried) >= groupclient.NearAttemptCount || s.endpoint.RoundTrip.IsNear(relays[position]) {
+			node := order[(offsets.Uint64()+turn+laneDistance*uint64(route.lane))%uint64(len(order))]
+			isNear := len(route.tried) >= groupclient.NearAttemptCount || s.endpoint.RoundTrip.IsNear(node)
+			if isNear || nearCount == 0 {
+				relays[position] = node
+			}
+			if !isNear {
+				continue
+			}
+			if nearCount++; nearCount > maxSkippedMemberCount || !slices.Contains(members, node) {
 				break
 			}
 		}
