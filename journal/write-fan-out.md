@@ -14,4 +14,4 @@ Its appends rose from 0.55 to 1.7 datagrams for each read. Three rules counted o
 - A leader measures the latency of its appends. Until an append exceeds the resulting timeout, that member gets no repeat, no probe and no heartbeat (`tstore/append_timing.go`).
 - In a large group, a batch waits while the last one's commit is late, and its interval grows to three times that latency, within the existing limit on lingering.
 
-`TestQueuesDoNotRaiseTheCostOfReplication` adds 60 ms to a leader's link. The Raft messages of 200 writes rose from 1,344 to 4,080 before, and now fall to 1,056.
+`TestQueuesDoNotRaiseTheCostOfReplication` delays each Raft message by 60 ms. Those of 200 writes rose from 1,344 to 3,920 before, and now fall to 992.

@@ -42,13 +42,21 @@ func measureReplication(t *testing.T, writeCount int, prepare func(*fixture)) (c
 	return cost
 }
 
+// delayRaftMessages delays no ping, because the leader's window would then slow its writes down until another member replaces it.
+func delayRaftMessages(f *fixture, delay time.Duration) {
+	dropMessages(f, func(sent message, _ *wire.RaftMessage) bool {
+		f.Schedule(delay, func() { f.deliver(sent) })
+		return true
+	})
+}
+
 func TestQueuesDoNotRaiseTheCostOfReplication(t *testing.T) {
 	t.Parallel()
 	const writeCount = 200
 	normal := measureReplication(t, writeCount, func(*fixture) {})
 	for _, delay := range []time.Duration{30 * time.Millisecond, 60 * time.Millisecond, 100 * time.Millisecond} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
-			queued := measureReplication(t, writeCount, func(f *fixture) { f.GetMachine(f.getLeader()).ExtraLatency = delay })
+			queued := measureReplication(t, writeCount, func(f *fixture) { delayRaftMessages(f, delay) })
 			t.Logf("%+v, and %+v without a queue", queued, normal)
 			if queued.messageCount > normal.messageCount || queued.byteCount > normal.byteCount*11/10 {
 				t.Errorf("the cost is %+v, expected no more than without a queue: %+v", queued, normal)
