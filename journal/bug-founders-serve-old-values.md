@@ -23,7 +23,9 @@ from before the growth. They recovered their group of 2, served an old value and
 **Cost.** In a cluster that has added nodes, each of the first k receives up to 40 datagrams of 36 bytes a second. After a power loss between a sixfold `node add` and the next rotation, the shards wait for most of the added nodes.
 A cluster of one starts 1.2 s sooner, and no longer exits at a beacon.
 
-**What remains.** If all their files are old and no beacon arrives before their recovery, the first nodes have the disks and the messages of the small cluster after a power loss, which must serve. No rule can tell the two apart.
+**What remains.** No fix exists if all their files are old and no beacon arrives before their recovery. Take two runs of a cluster of 2 nodes, whose machines are copied at some time.
+In one, the power fails at that time, and both restart. In the other, the cluster grows to 12 and saves a write, and both restart from the copies while the other ten are down or cut off.
+The two nodes have the same files and receive the same messages. They must serve unaided in the first run, so they serve the old value in the second. Only state outside the copies, such as `data.counter`, can separate the runs.
 A later beacon is only logged, because any stronger effect would be the insider's too. Directories that were copied before their very first start recover after 0.1 to 0.2 s instead of 1.5 to 3 s, so they can miss the beacons without a partition.
 
 **Tests.** `TestFoundersWithOldDisksWaitForTheAddedNodes` and `TestFoundersWithOldFilesDoNotRecoverWhileBeaconsArrive`, each with 2 and 3 first nodes, and `TestForgedBeaconsStopNoRunningCluster`.

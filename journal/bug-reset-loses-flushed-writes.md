@@ -17,6 +17,14 @@ Fixed for a survivor that lags, and open without one. Found by an independent te
 **Cost.** Replaced pages and relocated values stay for about two epochs, unless disk space is short. In `TestDiskUseLevelsOff` with retained values, the mean use is 410 and 417 kB, of a limit of 435 kB.
 
 **What remains.** If no member survives, nobody has the page table, although the pages have copies. The same holds for a survivor from before a later established group.
-The command now [lists that and refuses](bug-reset-acts-before-its-loss-is-known.md) until the operator accepts it. A copy of the page table outside the group would fix it up to the last flush. That was not built.
+The command now [lists that and refuses](bug-reset-acts-before-its-loss-is-known.md) until the operator accepts it.
+
+**No fix keeps every write.** Take two runs that differ only in one small write, which the members acknowledge without a message to another node, and then lose all members. The other nodes have the same disks and messages in both, so the reset gives both the same value.
+Syncing each write outside the group would only make the group larger. A fix can merely shorten the loss, to the last flush or the last rotation.
+
+**An attempt at that.** The commit "Keep a sealed state for a reset until the next rotation" lets the previous members keep their state, whose pages already stay that long. A simulated loss of all members then kept a key from before the last rotation.
+It was removed. The mean disk use in the four cases of `TestDiskUseLevelsOff` was 351, 602, 346 and 570 kB, against limits of 220, 435, 220 and 435 kB. Each kept state also stays in memory, which the limit of results does not count.
+Three tests of resets failed too, which was not traced: `TestResetInstallsASourceWithTheDigestOfAnEarlierFormat`, `TestResetCanBeRepeatedAfterItsSourceIsLost` and `TestResetKeepsThePageOfASurvivorThatMissedItsRewrite`.
+Keeping only the page table, on the disks of a few nodes, would cost less. That needs a new record and a reset without recent writes or results, and was not built.
 
 **Tests.** `TestResetKeepsThePageOfASurvivorThatMissedItsRewrite`, and the expected failure `TestResetWithoutSurvivorsKeepsFlushedWrites`.

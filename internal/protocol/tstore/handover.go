@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -77,9 +76,7 @@ func (h *handover) scheduleAnnouncement() {
 	delay := 3*announceInterval + h.endpoint.DrawDuration(announceInterval*time.Duration(len(h.nodes)*len(h.nodes)/4+1))
 	h.endpoint.Clock.RunAfter(delay, func() {
 		if !h.isDeleted {
-			if later := h.directory.GetDescriptor(h.address.Shard); !later.IsEstablished || !h.machine.hasState() || !h.isResetFallback(later) {
-				h.directory.Announce(h.address.Shard, h.directory.GetMembers(h.address.Shard)...)
-			}
+			h.directory.Announce(h.address.Shard, h.directory.GetMembers(h.address.Shard)...)
 			h.scheduleAnnouncement()
 		}
 	})
@@ -125,13 +122,6 @@ func (h *handover) mayHaveOnlyStateOutsideZone(later *wire.Descriptor) bool {
 		hasOutsideHolder := later.IsEstablished && slices.ContainsFunc(later.GetNodes(), isOutside)
 		return isOutside(h.endpoint.Self) && !hasOutsideHolder
 	})
-}
-
-// isResetFallback reports that this node keeps its sealed state until the next rotation, in case later loses all members.
-// The objects of that state stay as long.
-func (h *handover) isResetFallback(later *wire.Descriptor) bool {
-	return h.address.Shard != wire.SystemShard && h.machine.state.IsSealedFor(later) && later.FindMember(h.endpoint.Self) < 0 &&
-		h.endpoint.Disk.GetSpaceLevel() == env.SpaceSufficient
 }
 
 // awaitLaterState calls done once a member of later that stays in the roster replies that it has that group's state.
@@ -212,7 +202,7 @@ func (s *Store) deleteIfReleased(g *group) {
 	})
 	if hasLaterState || !g.machine.hasState() {
 		s.deleteGroup(g, later)
-	} else if !g.handover.mayHaveOnlyStateOutsideZone(later) && !g.handover.isResetFallback(later) {
+	} else if !g.handover.mayHaveOnlyStateOutsideZone(later) {
 		g.handover.awaitLaterState(later, func() { s.deleteGroup(g, later) })
 	}
 }
