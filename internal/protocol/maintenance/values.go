@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
@@ -12,6 +13,10 @@ import (
 
 // valueBatchSize bounds the bytes of the values whose puts start together, and so share datagrams and syncs.
 const valueBatchSize = 48 << 10
+
+// putSpreadDuration is the time over which the puts of a batch start, if they may wait for a sync and share no datagrams.
+// Together they are about 1,000 datagrams, behind which the node's reads would queue.
+const putSpreadDuration = 250 * time.Millisecond
 
 // maxCopyDuration lets a relocation commit its copies within relocateTimeout, after which a flush may replace its page.
 const maxCopyDuration = 4 * stepTimeout
@@ -70,7 +75,14 @@ func (m *Maintainer) putValues(operation pstore.Operation, records []*wire.Recor
 			done(err)
 		})
 	}
-	rpc.RunParallel(len(records), len(records), putValue, func(err error) { done(replaced, err) })
+	isSpread := operation.SyncDelay > pstore.MinSyncDelay && !m.bundlesCopies()
+	rpc.RunParallel(len(records), len(records), func(index int, done func(error)) {
+		if isSpread {
+			m.endpoint.Clock.RunAfter(putSpreadDuration*time.Duration(index)/time.Duration(len(records)), func() { putValue(index, done) })
+		} else {
+			putValue(index, done)
+		}
+	}, func(err error) { done(replaced, err) })
 }
 
 // storeInlineValues moves the values that are too large for a page from records to the p-store, and adds them to copies.

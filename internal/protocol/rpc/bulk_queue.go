@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
@@ -21,10 +22,11 @@ type outgoingMessage struct {
 	to       wire.NodeID
 	payload  []byte
 	calls    []*call
+	isReply  bool
 	queuedAt time.Duration
 }
 
-// bulkQueue holds the messages that wait for one window, oldest first.
+// bulkQueue holds the messages that wait for one window.
 type bulkQueue struct {
 	endpoint  *Endpoint
 	window    bulkWindow
@@ -49,7 +51,7 @@ func (e *Endpoint) sendMessage(envelope *wire.Envelope, message outgoingMessage)
 	_, isRaft := envelope.Body.(*wire.RaftMessage)
 	isBulk := len(message.payload) >= minBulkSize ||
 		isRaft && !envelope.IsReply && slices.ContainsFunc(e.writeQueue.messages, func(queued outgoingMessage) bool { return queued.to == message.to })
-	switch {
+	switch message.isReply = envelope.IsReply; {
 	case !isBulk || envelope.Class == wire.ClassRead || envelope.Class == wire.ClassBackground:
 		e.transmitMessage(message)
 	case isRaft || envelope.Class == wire.ClassWrite:
@@ -80,7 +82,12 @@ func (q *bulkQueue) addMessage(message outgoingMessage) {
 	for _, request := range message.calls {
 		request.race.recordQueuedCall()
 	}
-	q.messages, q.byteCount = append(q.messages, message), q.byteCount+len(message.payload)
+	// Replies come first, because their callers cannot tell this wait from a loss.
+	index := len(q.messages)
+	if message.isReply {
+		index = sort.Search(index, func(index int) bool { return !q.messages[index].isReply })
+	}
+	q.messages, q.byteCount = slices.Insert(q.messages, index, message), q.byteCount+len(message.payload)
 	q.drainMessages()
 }
 

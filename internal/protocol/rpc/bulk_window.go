@@ -18,7 +18,8 @@ const (
 	bulkWindowLifetime = 200 * time.Millisecond
 	// Maintenance yields to a shorter queue than writes do.
 	writeQueueTolerance, maintenanceQueueTolerance = 40 * time.Millisecond, 4 * time.Millisecond
-	maxBulkPause                                   = time.Second
+	// maxBulkPause keeps groups rotating on nodes that stay slow for another reason.
+	maxBulkPause = 500 * time.Millisecond
 )
 
 // bulkWindow keeps writes or maintenance from filling this node's link, behind whose queue its reads would wait.

@@ -125,6 +125,19 @@ func TestAppendsKeepTheirOrderInABacklog(t *testing.T) {
 	}
 }
 
+func TestReplyPrecedesABacklogOfRequests(t *testing.T) {
+	n := newBulkNetwork(t, 4000)
+	n.sendBurst(wire.ClassMaintenance, 100)
+	n.sent = nil
+	n.runOn(0, func() {
+		n.client.SendEnvelope(1, wire.Envelope{Class: wire.ClassMaintenance, IsReply: true, Body: newBulkMessage()})
+	})
+	n.RunFor(3 * time.Second)
+	if index := slices.IndexFunc(n.sent, func(envelope wire.Envelope) bool { return envelope.IsReply }); index != 0 {
+		t.Errorf("the reply left at index %d of the backlog, expected 0", index)
+	}
+}
+
 func TestRaceDoesNotRepeatAQueuedRequest(t *testing.T) {
 	// Only maintenance outlasts its deadline. The request of a write that has timed out is dropped.
 	for class, expectsAnswer := range map[wire.Class]bool{wire.ClassMaintenance: true, wire.ClassWrite: false} {
