@@ -6,9 +6,10 @@
 |---|---|---|---|
 | After `changes >> FILE` ran out of space, one change had no valid line. | The next run continued the partial line. | A run first ends such a line. Truncating it could confuse a program that follows the file. | `TestAppendedChangesStartOnNewLine` |
 | A pipe's reader failed at its start, and the next run omitted up to 64 KiB of changes. | The cursor moved once the kernel had the lines. | It moves once the pipe is empty, and the run fails if the reader leaves lines. | `TestCursorWaitsUntilPipeReaderHasReadLines` |
+| A parent with a socket pair, as Node.js uses, closed it unread, and the cursor had moved. | Only a pipe was checked. | On Linux the cursor waits until the socket's queue is empty, and `ECONNRESET` tells discarded bytes from read ones. | `TestCursorWaitsUntilSocketReaderHasReadLines` |
 
 **Cost.** A batch does not overlap with the previous one's last 64 KiB. A parent that waits for the exit before it reads now blocks for a small output too.
 
-**Open.** A reader that crashes after it has read the lines still loses them, and so does one behind a socket. A pipe carries nothing back, so this reader looks like one that stored the lines and exited,
+**Open.** A reader that crashes after it has read the lines still loses them. A pipe carries nothing back, so this reader looks like one that stored the lines and exited,
 and the command may have exited before the crash. Returning to the run's first cursor when the pipe breaks misses that case, and after a long run that cursor has expired.
 Refusing pipes would break every program that reads the output. A file and the Go client have no such gap. `TestCursorWaitsUntilPipeReaderHasStoredLines` is the expected failure.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -64,32 +65,53 @@ func writeLines(output io.Writer, lock *os.File, lines []byte) error {
 	return lock.Truncate(0)
 }
 
-// waitForDelivery returns once a file is synced, or the reader of a pipe has read all of it. A power loss, or the exit of
+// waitForDelivery returns once a file is synced, or the reader of a pipe or a socket has read all of it. A power loss, or the exit of
 // that reader, would otherwise discard lines that the cursor has passed.
 func waitForDelivery(ctx context.Context, output io.Writer) error {
 	switch file, info := getFileInfo(output); {
 	case file != nil && info.Mode().IsRegular():
 		return file.Sync()
 	case file != nil && info.Mode()&fs.ModeNamedPipe != 0:
-		return waitUntilPipeEmpty(ctx, int(file.Fd()))
+		return waitUntilRead(ctx, int(file.Fd()), getUnreadPipeSize)
+	case file != nil && info.Mode()&fs.ModeSocket != 0 && runtime.GOOS == "linux":
+		return waitUntilRead(ctx, int(file.Fd()), getUnreadSocketSize)
 	default:
 		return nil
 	}
 }
 
-func waitUntilPipeEmpty(ctx context.Context, descriptor int) error {
+func waitUntilRead(ctx context.Context, descriptor int, getUnreadSize func(descriptor int) (int, error)) error {
 	for interval := minPipePollInterval; ; interval = min(2*interval, maxPipePollInterval) {
-		// The poll comes first, because the reader may read the rest and exit between the two calls.
-		events := []unix.PollFd{{Fd: int32(descriptor)}}
-		_, _ = unix.Poll(events, 0) // The next iteration repeats an interrupted call.
-		switch unreadSize, err := unix.IoctlGetInt(descriptor, unix.TIOCINQ); {
-		case err != nil || unreadSize == 0:
+		if unreadSize, err := getUnreadSize(descriptor); err != nil || unreadSize == 0 {
 			return err
-		case events[0].Revents&unix.POLLERR != 0:
-			return fmt.Errorf("the reader has left %d bytes unread: %w", unreadSize, unix.EPIPE)
-		case ctx.Err() != nil:
+		}
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		time.Sleep(interval)
 	}
+}
+
+func getUnreadPipeSize(descriptor int) (int, error) {
+	// The poll comes first, because the reader may read the rest and exit between the two calls.
+	events := []unix.PollFd{{Fd: int32(descriptor)}}
+	_, _ = unix.Poll(events, 0) // The next call repeats an interrupted poll.
+	unreadSize, err := unix.IoctlGetInt(descriptor, unix.TIOCINQ)
+	if err == nil && unreadSize > 0 && events[0].Revents&unix.POLLERR != 0 {
+		err = fmt.Errorf("the reader has left %d bytes unread: %w", unreadSize, unix.EPIPE)
+	}
+	return unreadSize, err
+}
+
+// getUnreadSocketSize reads the error last, because the reader's exit sets it before it discards the unread bytes.
+func getUnreadSocketSize(descriptor int) (int, error) {
+	unreadSize, err := unix.IoctlGetInt(descriptor, unix.TIOCOUTQ)
+	if err != nil {
+		return 0, err
+	}
+	code, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_ERROR)
+	if err == nil && code != 0 {
+		err = fmt.Errorf("the reader has left bytes unread: %w", unix.Errno(code))
+	}
+	return unreadSize, err
 }
