@@ -6,13 +6,14 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
 )
 
 // catchUp extends the last period with the changes under prefix that the follower has not committed, up to the call.
-// They go to temporary files, so the archive may be read-only, and its follower may be running or not.
-func (a *Archive) catchUp(ctx context.Context, source Source, prefix string) error {
+// They go to temporary files, so the archive may be read-only, and its follower may be running or not. since is that of the undo.
+func (a *Archive) catchUp(ctx context.Context, source Source, prefix string, since time.Time) error {
 	if a.manifest.Cursor == "" {
 		return nil
 	}
@@ -24,6 +25,10 @@ func (a *Archive) catchUp(ctx context.Context, source Source, prefix string) err
 	clock := newReferenceClock(&a.manifest)
 	clock.setTime(getLaterTime(clock.getTime(), reading))
 	last, checker := a.manifest.getLastPeriod(), newTimeChecker(&a.manifest, clock)
+	if since.Before(last.ConfirmedUntil.Add(-clockTolerance)) {
+		// The checker notices a change that is backdated to before since, also without this machine's clock, which may be ahead.
+		checker.startedAt = time.Time{}
+	}
 	var segment segmentFile
 	var writer *segmentWriter
 	endSegment := func() (err error) {

@@ -68,14 +68,18 @@ func (c *referenceClock) getUpperBound(reading time.Time) time.Time {
 type timeChecker struct {
 	clock    *referenceClock
 	sharding client.Sharding
+	// startedAt is the time of clock before the feed was opened, or zero if no backdated change matters.
+	startedAt time.Time
 	// The slices are indexed by the shard less 1. readings has the feed's last values, and completeUntil the latest plausible ones.
 	readings, completeUntil []time.Time
+	// hasBeenCurrent means that the checker has had a current reading, so it has observed the shard's clock since then.
+	hasBeenCurrent []bool
 }
 
 // newTimeChecker continues the last period of m.
 func newTimeChecker(m *manifest, clock *referenceClock) *timeChecker {
 	checker := &timeChecker{
-		clock: clock, sharding: m.getSharding(), readings: make([]time.Time, m.ShardCount),
+		clock: clock, startedAt: clock.getTime(), sharding: m.getSharding(), readings: make([]time.Time, m.ShardCount), hasBeenCurrent: make([]bool, m.ShardCount),
 		completeUntil: slices.Repeat([]time.Time{m.getLastPeriod().CompleteUntil}, m.ShardCount),
 	}
 	copy(checker.readings, listCursorTimes(m.Cursor))
@@ -113,7 +117,8 @@ func (c *timeChecker) checkBatch(batch client.ChangeBatch, m *manifest) []Change
 		change := &changes[index]
 		shardIndex := c.sharding.GetShard(change.Key) - 1
 		// Only a current reading tells a slow commit from a backward step of less than maxCommitDelay.
-		isBackdated := change.Time.Before(p.ConfirmedUntil.Add(-clockTolerance)) && !c.clock.isCurrent(c.readings[shardIndex])
+		isBackdated := change.Time.Before(p.ConfirmedUntil.Add(-clockTolerance)) && !c.clock.isCurrent(c.readings[shardIndex]) ||
+			change.Time.Before(c.completeUntil[shardIndex].Add(-clockTolerance)) && !c.hasBeenCurrent[shardIndex]
 		if isBackdated || !acceptTime(shardIndex, change.Time) {
 			change.Time, isConfirmed = c.clock.getUpperBound(change.Time), false
 			m.openUndatedRange(change.Time)
@@ -123,6 +128,11 @@ func (c *timeChecker) checkBatch(batch client.ChangeBatch, m *manifest) []Change
 		// An unavailable shard repeats its last reading, which may be a wrong one that the clock has reached since.
 		if !reading.Equal(previousReadings[shardIndex]) {
 			acceptTime(shardIndex, reading)
+			c.hasBeenCurrent[shardIndex] = c.hasBeenCurrent[shardIndex] || c.clock.isCurrent(reading)
+		}
+		// A shard that has caught up is behind the clock only after a step, which may precede any change since the last checker.
+		if batch.IsCaughtUp && !c.hasBeenCurrent[shardIndex] && !reading.IsZero() && reading.Before(c.startedAt.Add(-clockTolerance)) {
+			m.openUndatedRange(now)
 		}
 		isConfirmed = isConfirmed && c.clock.isCurrent(reading) && !reading.After(c.completeUntil[shardIndex])
 	}

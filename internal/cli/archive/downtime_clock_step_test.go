@@ -8,30 +8,45 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
-// The step is shorter than maxCommitDelay and than the preceding downtime.
+// checkStepDuringDowntime steps the clock back by less than maxCommitDelay and than the preceding downtime. It returns an
+// error if the state from before the step has a later change.
+func checkStepDuringDowntime(a *faultyArchive, isCorrected, hasOtherWrites bool) error {
+	a.putValue("site/key", "genuine")
+	a.startFollowing()
+	a.stopFollowing()
+	for index := range 23 {
+		if hasOtherWrites {
+			a.putValue(fmt.Sprint("other/", index), "value")
+		}
+		time.Sleep(time.Second)
+	}
+	intactAt := time.Now()
+	time.Sleep(2 * time.Second)
+	a.clockOffset.Store(int64(-20 * time.Second))
+	if a.putValue("site/key", "forged"); isCorrected {
+		a.clockOffset.Store(0)
+	}
+	a.startFollowing()
+	time.Sleep(22 * time.Second)
+	if values, err := a.readState(intactAt, "site/"); err == nil && values["site/key"] != "genuine" {
+		return fmt.Errorf("isCorrected=%t, hasOtherWrites=%t: the state before the step is %q", isCorrected, hasOtherWrites, values)
+	}
+	return nil
+}
+
 func TestBackwardStepDuringDowntimeBackdatesNoChange(t *testing.T) {
-	for _, isCorrected := range []bool{false, true} {
+	for _, scenario := range []struct{ isCorrected, hasOtherWrites bool }{{false, false}, {false, true}, {true, true}} {
 		runFaultTest(t, func(t *testing.T, a *faultyArchive) {
-			a.putValue("site/key", "genuine")
-			a.startFollowing()
-			a.stopFollowing()
-			for index := range 23 {
-				a.putValue(fmt.Sprint("other/", index), "value")
-				time.Sleep(time.Second)
+			if err := checkStepDuringDowntime(a, scenario.isCorrected, scenario.hasOtherWrites); err != nil {
+				t.Error(err)
 			}
-			intactAt := time.Now()
-			time.Sleep(2 * time.Second)
-			a.clockOffset.Store(int64(-20 * time.Second))
-			if a.putValue("site/key", "forged"); isCorrected {
-				a.clockOffset.Store(0)
-			}
-			a.startFollowing()
-			time.Sleep(22 * time.Second)
-			var violation error
-			if values, err := a.readState(intactAt, "site/"); err == nil && values["site/key"] != "genuine" {
-				violation = fmt.Errorf("isCorrected=%t: the state before the step is %q", isCorrected, values)
-			}
-			knownbug.ExpectFailure(t, "bug-downtime-step-backdates-changes", violation)
 		})
 	}
+}
+
+// The feed is the same as if the change had been made 20 s earlier.
+func TestCorrectedStepInAnIdleShardBackdatesNoChange(t *testing.T) {
+	runFaultTest(t, func(t *testing.T, a *faultyArchive) {
+		knownbug.ExpectFailure(t, "bug-downtime-step-backdates-changes", checkStepDuringDowntime(a, true, false))
+	})
 }

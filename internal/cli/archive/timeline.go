@@ -42,8 +42,8 @@ type keyState struct {
 	file     *dataFile
 	location location
 	isChange bool
-	// hasRevokedWriter means that an unselected token wrote it in the undone period, and is no longer valid. That may be
-	// a stolen one of another undo.
+	// hasRevokedWriter means that an earlier undo has selected the change, or may have: an unselected token made it in the
+	// undone period, and is no longer valid.
 	hasRevokedWriter bool
 }
 
@@ -102,6 +102,7 @@ type timeline struct {
 
 // startPeriod precedes the changes of each period.
 func (t *timeline) startPeriod(base *keyState, maxBaseVersion uint64) {
+	base.hasRevokedWriter = t.last != nil && t.last.hasRevokedWriter && t.last.isEqual(base)
 	t.base, t.maxBaseVersion, t.isGapAfterLast = base, maxBaseVersion, true
 }
 

@@ -43,6 +43,8 @@ type UndoResult struct {
 	UntracedTokenIDs []string `json:"untraced_token_ids,omitempty"`
 	// Gaps may hide changes.
 	Gaps []Gap `json:"gaps,omitempty"`
+	// RecordError, unless empty, says why a later undo cannot learn that the changes before the superseding ones are forged.
+	RecordError string `json:"record_error,omitempty"`
 	// PlannedWriteCount is the number of keys that need a write.
 	PlannedWriteCount int64 `json:"-"`
 }
@@ -50,7 +52,8 @@ type UndoResult struct {
 // IsComplete reports that no key may still have a state that the selected tokens caused.
 func (result UndoResult) IsComplete() bool {
 	counts := result.KeyCounts
-	return counts[OutcomeLaterWrite]+counts[OutcomeUnknownValue]+counts[OutcomeGap] == 0 && !result.NeedsRepetition() && len(result.UntracedTokenIDs)+len(result.Gaps) == 0
+	return counts[OutcomeLaterWrite]+counts[OutcomeUnknownValue]+counts[OutcomeGap] == 0 && !result.NeedsRepetition() &&
+		len(result.UntracedTokenIDs)+len(result.Gaps) == 0 && result.RecordError == ""
 }
 
 // NeedsRepetition reports that keys have changed during the undo.
@@ -130,6 +133,12 @@ func (a *Archive) Undo(ctx context.Context, source Source, clusterID string, wri
 	if writer == nil {
 		return result, nil
 	}
+	// Another token has replaced the undone changes of these keys, so the undo of that token would restore them.
+	if counts := result.KeyCounts; counts[OutcomeSuperseded]+counts[OutcomeUnchanged] > 0 {
+		if err := planner.earlierUndos.saveRecords(a.directory, result.ChangeCounts, options.Since); err != nil && counts[OutcomeSuperseded] > 0 {
+			result.RecordError = err.Error()
+		}
+	}
 	if err := writer.Finish(ctx, func(key string, outcome UndoOutcome) error { return report(key, outcome, "") }); err != nil {
 		return result, err
 	}
@@ -144,14 +153,17 @@ func (a *Archive) prepareUndo(ctx context.Context, source Source, clusterID stri
 	if err := a.manifest.checkCluster(clusterID); err != nil {
 		return nil, err
 	}
-	if err := a.catchUp(ctx, source, options.Prefix); err != nil {
+	if err := a.catchUp(ctx, source, options.Prefix, options.Since); err != nil {
 		return nil, fmt.Errorf("read the changes that the archive does not have yet: %w", err)
 	}
 	if last := a.manifest.getLastPeriod(); last.EndCause == "" && options.Since.After(last.CompleteUntil.Add(wire.MaxClockSkew)) {
 		return nil, fmt.Errorf("the time %s is in the future: the cluster's time is %s", FormatTime(options.Since), FormatTime(last.CompleteUntil))
 	}
-	planner := a.newUndoPlanner(options, result)
-	var err error
+	earlierUndos, err := loadUndoRecords(a.directory)
+	if err != nil {
+		return nil, err
+	}
+	planner := a.newUndoPlanner(options, earlierUndos, result)
 	if planner.known, err = loadLineages(a.directory, a.key); err != nil {
 		return nil, err
 	}

@@ -26,6 +26,8 @@ type undoPlanner struct {
 	known, current lineages
 	// isSelected is indexed by token ID, and reports that its changes are undone.
 	isSelected map[string]bool
+	// earlierUndos has the tokens of the earlier undos.
+	earlierUndos undoRecords
 	// periods are those that can have a change to undo.
 	periods []undoPeriod
 }
@@ -37,17 +39,22 @@ type undoPeriod struct {
 	segments []segmentFile
 }
 
-func (a *Archive) newUndoPlanner(options UndoOptions, result *UndoResult) *undoPlanner {
-	planner := &undoPlanner{archive: a, options: options, result: result}
+func (a *Archive) newUndoPlanner(options UndoOptions, earlierUndos undoRecords, result *UndoResult) *undoPlanner {
+	planner := &undoPlanner{archive: a, options: options, earlierUndos: earlierUndos, result: result}
+	// A base does not say who wrote a value, so the reading starts before the changes of the earlier undos.
+	readFrom := options.Since
+	for _, since := range earlierUndos {
+		readFrom = getEarlierTime(readFrom, since)
+	}
 	for periodIndex, p := range a.listUsablePeriods() {
 		read := undoPeriod{segments: a.segments[periodIndex]}
-		if start, exists := p.findBase(options.Since); exists {
+		if start, exists := p.findBase(readFrom); exists {
 			read = undoPeriod{base: new(a.getBaseFile(start)), segments: a.listSegmentsFrom(periodIndex, start.Segment)}
 		} else if len(p.Bases) > 0 {
 			read.base = new(a.getBaseFile(p.Bases[0]))
 		}
 		// A shard that was ahead of the others may have changes after CompleteUntil, so only a later start excludes a period.
-		if !p.StartedAt.After(options.Since) {
+		if !p.StartedAt.After(readFrom) {
 			planner.periods = nil
 		}
 		planner.periods = append(planner.periods, read)
@@ -66,7 +73,8 @@ func (planner *undoPlanner) isUndone(change Change) bool {
 func (planner *undoPlanner) hasRevokedWriter(change Change) bool {
 	_, isKnown := planner.known[change.TokenID]
 	_, isValid := planner.current[change.TokenID]
-	return isKnown && !isValid && !planner.isSelected[change.TokenID] && !change.Time.Before(planner.options.Since)
+	return !planner.isUndone(change) &&
+		(planner.earlierUndos.coversChange(change.TokenID, change.Time) || isKnown && !isValid && !change.Time.Before(planner.options.Since))
 }
 
 // isUntraced reports that an unknown token may be a descendant of a selected one, or even with KeepsCreated a replacement.

@@ -232,6 +232,10 @@ func (command *undoCommand) printResult(result archive.UndoResult) error {
 	if ids := result.ValidTokenIDs; len(ids) > 0 {
 		fmt.Fprintf(output, "%d selected tokens are not revoked, and can write again: run \"shiftkv token revoke %s\".\n", len(ids), strings.Join(command.options.TokenIDs, " "))
 	}
+	if result.RecordError != "" {
+		fmt.Fprintf(output, "The undo of another token could bring back the superseded changes, because the archive lacks the record of this one. "+
+			"Repeat the command with write access to the archive: %s\n", result.RecordError)
+	}
 	if command.isDryRun {
 		fmt.Fprintln(output, "This was a dry run: nothing was changed.")
 	}
