@@ -140,12 +140,12 @@ func (client *Client) ListOpenImports(ctx context.Context, shards []int) ([]Open
 	return list.Runs, err
 }
 
-// ImportList has the open runs, and the token's finished or aborted runs that have a Job.
+// ImportList has the open runs, the token's finished or aborted runs that have a Job, and the jobs of other tokens with shared prefixes.
 type ImportList = publicapi.OpenRunsResponse
 
 // ListImports returns the runs that any of shards knows.
 func (client *Client) ListImports(ctx context.Context, shards []int) (ImportList, error) {
-	list, imports, isFinished := ImportList{}, map[string]OpenImport{}, map[string]bool{}
+	list, imports, isShared := ImportList{}, map[string]OpenImport{}, map[string]bool{}
 	for chunk := range slices.Chunk(shards, publicapi.MaxRunShards) {
 		var document ImportList
 		err := client.sendQuery(ctx, http.MethodGet, publicapi.OpenRunsPath, url.Values{"shards": {formatShards(chunk)}}, func(body []byte) bool {
@@ -155,15 +155,20 @@ func (client *Client) ListImports(ctx context.Context, shards []int) (ImportList
 			return ImportList{}, err
 		}
 		list.RecordsJobs = list.RecordsJobs || document.RecordsJobs
-		for index, run := range slices.Concat(document.Runs, document.FinishedJobs) {
-			imports[run.ID], isFinished[run.ID] = mergeImports(imports[run.ID], run), isFinished[run.ID] || index >= len(document.Runs)
+		for index, run := range slices.Concat(document.Runs, document.FinishedJobs, document.SharedJobs) {
+			isListedAsShared := index >= len(document.Runs)+len(document.FinishedJobs)
+			earlier, exists := imports[run.ID]
+			imports[run.ID], isShared[run.ID] = mergeImports(earlier, run), isListedAsShared && (!exists || isShared[run.ID])
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(imports)) {
-		if isFinished[id] {
-			list.FinishedJobs = append(list.FinishedJobs, imports[id])
-		} else {
-			list.Runs = append(list.Runs, imports[id])
+		switch run := imports[id]; {
+		case isShared[id]:
+			list.SharedJobs = append(list.SharedJobs, run)
+		case run.IsFinished && run.IsOwn:
+			list.FinishedJobs = append(list.FinishedJobs, run)
+		default:
+			list.Runs = append(list.Runs, run)
 		}
 	}
 	return list, nil
@@ -172,6 +177,7 @@ func (client *Client) ListImports(ctx context.Context, shards []int) (ImportList
 // mergeImports takes the descriptions of one run in distinct shards. earlier may be zero.
 func mergeImports(earlier, run OpenImport) OpenImport {
 	run.ShardCount, run.RunCounts, run.Refusal = run.ShardCount+earlier.ShardCount, run.Add(earlier.RunCounts), cmp.Or(earlier.Refusal, run.Refusal)
+	run.IsFinished = run.IsFinished || earlier.IsFinished
 	run.Fence, run.OverlappingRuns = max(run.Fence, earlier.Fence), append(run.OverlappingRuns, earlier.OverlappingRuns...)
 	if earlier.Job > run.Job {
 		run.Job, run.JobShardCount = earlier.Job, earlier.JobShardCount

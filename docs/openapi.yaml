@@ -1196,6 +1196,7 @@ components:
       properties:
         runs: {type: array, items: {$ref: "#/components/schemas/OpenRun"}}
         finished_jobs: {type: array, items: {$ref: "#/components/schemas/OpenRun"}}
+        shared_jobs: {type: array, items: {$ref: "#/components/schemas/OpenRun"}}
         records_jobs: {type: boolean}
     OpenRun:
       type: object
@@ -1211,6 +1212,7 @@ components:
         refusal: {type: string}
         job: {type: string}
         job_shard_count: {type: integer}
+        is_finished: {type: boolean}
         fence: {type: integer}
         overlapping_runs: {type: array, items: {$ref: "#/components/schemas/UUID"}}
     Imported:

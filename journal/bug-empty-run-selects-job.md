@@ -1,14 +1,14 @@
-# The empty run of a repeated import decides later commands
+# The empty run of a repeated import decided later commands
 
-An independent test of [the selection by digest](bug-job-matched-too-early.md) showed this regression of 8b13b59b. It is open.
+Fixed. An independent test of [the selection by digest](bug-job-matched-too-early.md) showed this regression, which no release had.
 
-**How it showed.** The repetition of an import starts a run of its own, and aborts it once it has read the file. If it is interrupted before that, or its aborts are lost, that run stays open.
+**How it showed.** The repetition of an import started a run of its own, and aborted it once it had read the file. If it was interrupted before that, the run stayed open.
+A corrected file with the same size and both ends resumed it, and skipped its corrections with exit code 0. After `import abort` of that run, the open job was refused.
 
-- A corrected file with the same size and the same first and last 64 KiB resumes it. The first job's stores count as later writes, so the correction is skipped, with exit code 0.
-- After `import abort` of that run, the open job is refused as aborted. The refusal advises `--job`, which overwrites later writes.
+**Cause.** A sample of the file selected a run without a digest. A checkpoint without a digest did the same with the first 4 KiB.
 
-**Cause.** `openJob` selects a run without a digest by the file's sample alone.
+**Fix.** [The selection was rebuilt](jobs.md#what-identifies-a-job). A sample only proves that two files differ. A repetition with the unmodified file starts no second run, and a possible copy is refused.
 
-**Why it is open.** Reverting the commit restores a lost write with the same kind of file, and this would be the fourth patch of the selection. The sample should go: a file could be hashed before a run is selected, if the start's position is recorded separately. That is untested.
+**Cost.** One more listing of the runs. A copy of a large file whose first command ended while it read needs `--same-input`, also with a checkpoint.
 
-**Tests.** `TestEmptyRunOfARepetitionHidesNoCorrection` and `TestAbortedEmptyRunBlocksNoOpenJob` are expected failures.
+**Tests.** `TestSecondCommandIsTheSameJobOrANewOneOrRefused` and `TestCheckpointOfAnUnreadFileLendsNoStartToACorrection`. The first replaces two expected failures, which killed the repetition at an abort that it no longer sends.

@@ -1,9 +1,12 @@
 # A repetition that finds no record is a new job
 
-Open. [The design](jobs.md) predicted two cases, and an independent test of repeated commands saw the third.
+Partly open. [The design](jobs.md) predicted two cases, and an independent test of repeated commands saw the third. Without the record, the command overwrites the writes since its first run, and exits with 0.
 
-A job is found among the runs of the caller's token. A shard keeps those for 72 hours, and at most 128 ended ones. The catalog keeps one restore of all shards. Without the record, the command overwrites the writes since its first run, and exits with 0.
+| The record was | State | Test |
+|---|---|---|
+| Another token's | Refused, because a token [sees the jobs that share its keys](jobs.md#the-jobs-of-other-tokens). | `TestRepetitionWithAnotherTokenKeepsLaterWrites` |
+| Replaced by another restore of all shards | Refused. A restore first copies the catalog's job to the shards, as a finished run. That needs no list in the catalog. A closed or full shard misses the copy, so that it cannot block a restore. | `TestRepetitionOfAnEarlierRestoreKeepsLaterWrites` |
+| Expired after 72 hours, or displaced by 128 later jobs | Open | `TestRepetitionOfADisplacedJobKeepsLaterWrites`, an expected failure |
 
-Tests: `TestRepetitionWithAnotherTokenKeepsLaterWrites`, `TestRepetitionOfADisplacedJobKeepsLaterWrites` and `TestRepetitionOfAnEarlierRestoreKeepsLaterWrites`. No test waits for the expiry, which removes the same record as the displacement. By reasoning, so does the reset of a cluster's only shard.
-
-No fix was built. Listing other tokens' jobs would show a publisher the digests of others' inputs, and a record that never expires grows without bound. Earlier restores need a list in the catalog, which is a change of format.
+**Why the last is open.** Such a command equals the first import of a new file in all that the cluster still knows. Telling them apart takes a record of every job for ever, in state that each member holds in memory.
+A filter of fixed size would refuse more and more new jobs as it fills, and refusing new jobs instead of displacing old ones would limit all publishers together to 128 in 72 hours. Neither was built.

@@ -10,4 +10,4 @@ Fixed. Found by an independent test of imports, except for the last two rows, wh
 | `import finish` succeeded although a part had never run. | Each part records its success in its shards, and the finish checks all. | `TestInterruptedEndOfAnImportCanBeRepeated` |
 | An export that `>>` had appended lacked the `!` that marks it as unfinished, so a cut at the end of a line looked complete. | It opens the file again without `O_APPEND`, to replace that mark at its end. | `TestUnfinishedFileIsRefusedAfterACutAtTheEndOfALine` |
 
-**Cost.** A part commits one more command in each of its shards. A killed import of [another token](bug-killed-import-of-another-token.md) can still hide keys from the next.
+**Cost.** A part commits one more command in each of its shards. A killed import of [another token](bug-killed-import-of-another-token.md) needed a further fix.

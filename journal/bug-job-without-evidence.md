@@ -20,7 +20,7 @@ A job is complete only if every shard remembers it, and nothing that the cluster
 | A kill left a checkpoint of an aborted run | The checkpoint is removed first. | `TestKilledRepetitionLeavesNoRefusedCheckpoint` |
 | A lagging follower moved an age | No failure to read an archive discards a job. | `TestPrefixRestoreKeepsItsStartIfTheArchiveLags` |
 | A copied file was a new job | The source is the size and both ends, without name or time. | `TestCopyOfAFileContinuesAJobWithoutADigest` |
-| `--overwrite` completed a restore, and its repetition was a new one | The last commit adds the flag to the run's ID. | `TestRestoreThatAddsOverwriteCanBeRepeated` |
+| `--overwrite` completed a restore, and its repetition was a new one | The last commit added the flag to the run's ID. That step [is now refused](bug-added-overwrite-restores-nothing.md). | `TestAddedOverwriteIsRefusedUntilTheRestoreHasEnded` |
 | An age was not recorded in a closed cluster | It is refused, and the message has the absolute time. | `TestAgeIsRefusedWhileAnotherRestoreKeepsTheClusterClosed` |
 | A second undo recreated the first thief's value | A target that a revoked token wrote after `--since` is a `later_write`. | `TestUndoIsIncompleteIfItRecreatesTheValueOfARevokedToken` |
 | A live import replaced the mark of a killed one on a later job | A second unfinished run marks it as "several", and then every earlier one counts. | `TestLiveImportDoesNotHideAKilledOne` |

@@ -1,11 +1,15 @@
-# A killed import of another token hides keys from the next
+# A killed import of another token hid keys from the next
 
-Open. It is what remains of [a bug](bug-incomplete-import-succeeds.md) that an independent test of imports found.
+Fixed for the command. It remained of [a bug](bug-incomplete-import-succeeds.md) that an independent test of imports found.
 
-**Symptom.** An import is killed while a proxy holds one of its requests. Another token starts an import of the same keys, and the request then stores the old values. The second import skips those keys, counts them, and exits with 0.
+**Symptom.** An import was killed while a proxy held one of its requests. Another token started an import of the same keys, and the request then stored the old values. The second import skipped those keys, and exited with 0.
 
-**Cause.** A record does not say whether a write or an import has stored it. A shard therefore marks only the jobs of the same token as overlapped. By reading, a killed call of the Go client's `Import`, and a second import with `--id`, have the same effect.
+**Cause.** A shard marked only the jobs of the same token as overlapped.
 
-**Not built.** Marking the jobs of all tokens would let any publisher with an open import fail every other import that skips a key. Marking only those whose token shares a prefix with the stored keys is left to try, and needs the catalog in a data shard's state machine.
+**Fix.** It also marks those whose token [shares a prefix](jobs.md#the-jobs-of-other-tokens) with that of the storing job.
 
-**Test.** `TestKilledImportOfAnotherTokenHidesNoKey` is expected to fail.
+**Cost.** An import without a prefix that skips a key exits with 1 while an earlier import of any publisher stores keys. `import finish` accepts its result.
+
+**What remains, by reading.** A killed call of the Go client's `Import` has no job, and marks nothing. A second import with `--id` checks no mark.
+
+**Tests.** `TestKilledImportOfAnotherTokenHidesNoKey` and `TestSwapMarksTheLaterJobsThatShareItsKeys`.

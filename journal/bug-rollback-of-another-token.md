@@ -1,7 +1,11 @@
-# A rollback of another token's import exits with 0
+# A rollback of another token's import exited with 0
 
-Open. An independent test of repeated commands saw it once, and `TestRollbackOfAnotherTokensImportIsNoRepetition` shows it.
+Fixed. An independent test of repeated commands saw it once.
 
-A complete [job](jobs.md) fails if a later import may have changed its result, but a token sees only its own runs. So the command prints "already complete, so nothing was changed", and exits with 0.
+**Cause.** A complete [job](jobs.md) fails if a later import may have changed its result, but a token saw only its own runs. So the command printed "already complete", and exited with 0.
 
-No fix was built. A run does not record its keys, so counting those of all tokens would fail the retries of every publisher whenever any other imports.
+**Fix.** A token [sees the jobs that share its keys](jobs.md#the-jobs-of-other-tokens), and those count too.
+
+**Cost.** For a token without a prefix, any publisher's later import makes the repetition of a complete job exit with 1.
+
+**Tests.** `TestRollbackOfAnotherTokensImportIsNoRepetition` and `TestTokenSeesOnlyTheJobsThatShareItsKeysAndCannotEndThem`.

@@ -17,13 +17,28 @@ A restore of all shards keeps the same record in its restore record, because clo
 | The catalog | Only administrators write it, and publishers import. |
 | A field of the run, which can only be appended to | Chosen. A delayed request cannot take it back, and two inputs cannot share a run. It needs format 8. |
 
+### What identifies a job
+
+1. A job is its options and the hash of its whole input.
+2. A command records its start before it reads. If it ends before it has the hash, only the same unmodified file or the same archive continues it.
+3. A command that cannot tell whether it is an earlier job exits with 1, and names the flags that decide.
+4. Exit code 0 means that the job is done.
+
 | What identifies an input | Verdict |
 |---|---|
 | Its path | A nightly file would be skipped. |
 | Its size and time | A new download of the same content would be a new job, and a pipe has neither. |
-| Its digest | It needs the whole input, and an import must start before it reads. |
-| The size and time at the start, and then the digest | A copy had another time, so it was a new job until the digest was recorded. |
-| The size and both ends at the start, and then the digest | Chosen. A process that finds its digest in another run ends its own, and continues that one. The sample [selects only a run without a digest](bug-job-matched-too-early.md). |
+| The size and both ends, and then the digest | It was built, and [patched](bug-job-matched-too-early.md) until it [failed again](bug-empty-run-selects-job.md): a correction has the same sample. |
+| The digest alone, with a start after the hashing | It overwrites the writes during the hashing. |
+| The digest alone, with an anonymous start before the hashing | A kill during the hashing forgets the start, and the repetition overwrites the writes since. Refusing after any such start would end parallel imports. |
+| The digest. Before it is known, the inode and its ctime prove equality, the sample proves a difference, and the rest is refused. | Chosen. The digest is still compared after the reading, so a file system with a wrong ctime cannot change a job that has stored a key. |
+
+### The jobs of other tokens
+
+A run with a job has its token's prefixes, shortened to 256 bytes. A token sees the jobs that share a key with it, under an alias, because an ID is the right to end a run.
+Such a job can only cause a refusal, since any token can record any hash. Listing all jobs would fail every publisher's retry whenever another imports, and one common prefix for each token would too, because a newsroom has several.
+
+### A new job
 
 `--job NAME` asks for a new job. A flag such as `--again` was rejected, because its own repetition would erase writes.
 
@@ -40,12 +55,13 @@ A complete job cannot tell a retry from a rollback or a nightly reset, for which
 
 ## Cost
 
-An import lists the runs, and commits three commands in each shard, where it committed two with a checkpoint. An import of 10 keys into 5 nodes took 57, 64 and 65 ms, against 49, 52 and 54 ms before (medians of 21, not alternating, at a load average of about 25).
+An import lists the runs twice, and commits three commands in each shard, where it committed two with a checkpoint. An import of 10 keys into 5 nodes took 57, 64 and 65 ms, against 49, 52 and 54 ms before (with one listing, medians of 21, not alternating, at a load average of about 25).
 A failed import stays open for 72 hours, and counts against its token's 256. Programs that apply one input twice need `--job`.
 
 ## What remains
 
-- The cluster forgets a job after 72 hours, or after 128 later ones of its token. A repetition with another token is a new job. See [the bug](bug-forgotten-job.md).
+- The cluster forgets a job after 72 hours, or after 128 later ones of its token. See [the bug](bug-forgotten-job.md).
+- A pipe without a checkpoint has no identity until it has been read.
 - A plain `POST /v1/import` that is delayed starts on arrival, like any write with an unknown outcome. Its sender can cancel it, or pass `max_version`.
 - An export that another program has written can be cut at the end of a line by a power loss. Only an end marker would show that, which other readers of JSON Lines would not expect.
 - `import finish` cannot know of a second file for the same shards.

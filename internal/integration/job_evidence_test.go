@@ -111,7 +111,7 @@ func TestAbortedJobIsNeitherRepeatedNorIgnored(t *testing.T) {
 	cluster.requireRun(1, "", "import", "finish", id)
 	cluster.applyWrites(cluster.client, "first=later")
 	cluster.requireRun(1, "cannot be continued safely", "import", wrong)
-	cluster.requireRun(1, "a later import of this token has overwritten keys", "import", good)
+	cluster.requireRun(1, "a later import has overwritten keys", "import", good)
 	cluster.requireContent(map[string]string{"first": "later", "second": "wrong"})
 	cluster.requireRun(0, "Stored 2 keys", "import", good, "--job", "rollback")
 }
@@ -160,8 +160,10 @@ func TestReturnToAnEarlierStateOfAPrefixIsNoRepetition(t *testing.T) {
 func TestKilledRepetitionLeavesNoRefusedCheckpoint(t *testing.T) {
 	t.Parallel()
 	cluster := startBulkCluster(t, 1)
-	arguments := []string{"import", cluster.writeInput("input", "value", "key"), "--checkpoint", cluster.getPath("checkpoint")}
-	cluster.requireRun(0, "Stored 1 keys", arguments...)
+	arguments := []string{"import", cluster.writeLargeInput("input", "value"), "--checkpoint", cluster.getPath("checkpoint")}
+	cluster.requireRun(0, "Stored 3 keys", arguments...)
+	// Only another copy of a large file starts a run of its own.
+	cluster.writeLargeInput("input", "value")
 	cluster.killAtRequest(matchParameter("action", publicapi.RunAbort), true, arguments...)
 	cluster.requireRun(0, "already complete", arguments...)
 }
@@ -177,14 +179,17 @@ func TestCopyOfAFileContinuesAJobWithoutADigest(t *testing.T) {
 	cluster.requireContent(map[string]string{"key": "later"})
 }
 
-func TestRestoreThatAddsOverwriteCanBeRepeated(t *testing.T) {
+func TestAddedOverwriteIsRefusedUntilTheRestoreHasEnded(t *testing.T) {
 	t.Parallel()
 	cluster, values, path := startBackedUpCluster(t)
 	cluster.killAtRequest(matchParameter("phase", "4"), false, "backup", "restore", path)
-	cluster.requireRun(0, "Completed the restore", "backup", "restore", path, "--overwrite")
 	cluster.applyWrites(cluster.client, "k1=later")
-	values["k1"] = "later"
-	cluster.requireRun(0, "already complete", "backup", "restore", path, "--overwrite")
+	for range 2 {
+		cluster.requireRun(1, "omit --overwrite", "backup", "restore", path, "--overwrite")
+	}
+	cluster.requireRun(0, "Completed the restore", "backup", "restore", path)
+	requireValue(t, cluster.Nodes[0].URL, "k1", "later")
+	cluster.requireRun(0, "Restored", "backup", "restore", path, "--overwrite")
 	cluster.requireContent(values)
 }
 
@@ -269,7 +274,34 @@ func TestRepetitionWithAnotherTokenKeepsLaterWrites(t *testing.T) {
 	cluster.requireRun(0, "", "import", input)
 	cluster.applyWrites(cluster.client, "a/key=later")
 	other := cluster.createArchivedToken("other", "--role", "write")
-	knownbug.ExpectFailure(t, "bug-forgotten-job", cluster.checkValueAfterSuccess("later", "import", input, other.fileFlag))
+	cluster.requireRun(1, "another token has started this job", "import", input, other.fileFlag)
+	requireValue(t, cluster.Nodes[0].URL, "a/key", "later")
+	cluster.requireNoOpenImport()
+}
+
+func TestTokenSeesOnlyTheJobsThatShareItsKeysAndCannotEndThem(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	createToken := func(name string, prefixes ...string) archivedToken {
+		return cluster.createArchivedToken(name, "--role", "write", "--prefix", prefixes[0], "--prefix", prefixes[1])
+	}
+	owner, sharing, unrelated := createToken("owner", "a/", "keys/a/"), createToken("sharing", "c/", "a/b/"), createToken("unrelated", "b/", "keys/b/")
+	input := cluster.writeInput("input", "value", "a/key")
+	cluster.killAtRequest(matchParameter("action", publicapi.RunComplete), false, "import", input, owner.fileFlag)
+	list, err := unrelated.client.ListImports(t.Context(), []int{1})
+	if requireNoError(t, err); len(list.Runs)+len(list.SharedJobs) != 0 {
+		t.Errorf("a token with other prefixes sees %+v", list)
+	}
+	list, err = sharing.client.ListImports(t.Context(), []int{1})
+	if requireNoError(t, err); len(list.SharedJobs) != 1 || list.SharedJobs[0].ID == cluster.listOpenImports()[0].ID {
+		t.Fatalf("got %+v, expected one run with an alias", list)
+	}
+	cluster.requireRun(0, "No import is open", "import", "status", sharing.fileFlag)
+	cluster.requireRun(0, "Created 0 keys", "import", input, owner.fileFlag)
+	for _, value := range []string{"first", "second"} {
+		cluster.requireRun(0, "", "import", cluster.writeInput("other", value, "b/key"), unrelated.fileFlag)
+	}
+	cluster.requireRun(0, "already complete", "import", input, owner.fileFlag)
 }
 
 // Displacement has the effect of the expiry after 72 hours.
@@ -300,7 +332,11 @@ func TestRepetitionOfAnEarlierRestoreKeepsLaterWrites(t *testing.T) {
 		cluster.requireRun(0, "", "backup", "restore", cluster.getPath(name), "--overwrite")
 	}
 	cluster.applyWrites(cluster.client, "a/key=later")
-	knownbug.ExpectFailure(t, "bug-forgotten-job", cluster.checkValueAfterSuccess("later", "backup", "restore", cluster.getPath("first"), "--overwrite"))
+	restore := []string{"backup", "restore", cluster.getPath("first"), "--overwrite"}
+	cluster.requireRun(1, "another restore has followed it", restore...)
+	requireValue(t, cluster.Nodes[0].URL, "a/key", "later")
+	cluster.requireRun(0, "Restored", append(restore, "--job", "rollback")...)
+	requireValue(t, cluster.Nodes[0].URL, "a/key", "first")
 }
 
 func TestRollbackOfAnotherTokensImportIsNoRepetition(t *testing.T) {
@@ -309,7 +345,8 @@ func TestRollbackOfAnotherTokensImportIsNoRepetition(t *testing.T) {
 	good := cluster.writeInput("good", "good", "a/key")
 	cluster.requireRun(0, "", "import", good)
 	cluster.requireRun(0, "", "import", cluster.writeInput("wrong", "wrong", "a/key"), cluster.createArchivedToken("other", "--role", "write").fileFlag)
-	knownbug.ExpectFailure(t, "bug-rollback-of-another-token", cluster.checkValueAfterSuccess("good", "import", good))
+	cluster.requireRun(1, "a later import has overwritten keys", "import", good)
+	cluster.requireRun(0, "Stored 1 keys", "import", good, "--job", "rollback")
 }
 
 func TestLiveImportDoesNotHideAKilledOne(t *testing.T) {
@@ -329,7 +366,19 @@ func TestFinishNoticesAMissingPartOfThePreviousRelease(t *testing.T) {
 	cluster := startBulkCluster(t, 3)
 	id, input := cluster.startImport(), cluster.writeInput("input", "value", cluster.findKeyInShard("key", 1), cluster.findKeyInShard("key", 2))
 	cluster.requireRun(0, "Stored 1 keys", "import", input, "--id", id, "--part", "1/2", "--endpoints", cluster.startProxyWithoutJobs(cluster.Nodes[0].URL))
-	finish := cluster.startCommand("import", "finish", id)
+	cluster.requireRun(1, "add --parts-succeeded", "import", "finish", id)
+	cluster.requireRun(0, "Stored 1 keys", "import", input, "--id", id, "--part", "2/2", "--endpoints", cluster.startProxyWithoutJobs(cluster.Nodes[0].URL))
+	cluster.requireRun(0, "It stored 2 keys", "import", "finish", id, "--parts-succeeded")
+}
+
+// The nodes of format 7 have no field for the success of a part.
+func TestFinishNoticesAMissingPartBeforeTheFinalization(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 3)
+	id, input := cluster.startImport(), cluster.writeInput("input", "value", cluster.findKeyInShard("key", 1), cluster.findKeyInShard("key", 2))
+	endpoints := "--endpoints=" + cluster.startProxyWithoutJobs(cluster.Nodes[0].URL)
+	cluster.requireRun(0, "Stored 1 keys", "import", input, "--id", id, "--part", "1/2", endpoints)
+	finish := cluster.startCommand("import", "finish", id, endpoints)
 	waitUntil(t, "the finish exits", finish.hasExited)
 	var violation error
 	if finish.command.ProcessState.Success() {
@@ -343,7 +392,7 @@ func TestEveryShardRecordsTheStartOfAnAge(t *testing.T) {
 	cluster := startBulkCluster(t, 3)
 	sharding, err := cluster.client.GetSharding(t.Context())
 	requireNoError(t, err)
-	_, err = bulk.Cluster{Client: cluster.client, Sharding: sharding, RequestTimeout: testTimeout}.RecordJob(t.Context(), bulk.NewJob("archive", "undo"))
+	_, err = bulk.Cluster{Client: cluster.client, Sharding: sharding, RequestTimeout: testTimeout}.RecordJob(t.Context(), bulk.NewJob(bulk.NewSource("archive", ""), "undo"))
 	requireNoError(t, err)
 	if runs := cluster.listOpenImports(); len(runs) != 1 || runs[0].JobShardCount != sharding.ShardCount {
 		t.Errorf("got the runs %+v, expected one job in %d shards", runs, sharding.ShardCount)

@@ -2,7 +2,6 @@ package integration
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -15,7 +14,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/archive"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/devcluster"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 func TestImportIsIdentifiedByItsContent(t *testing.T) {
@@ -33,7 +31,7 @@ func TestImportIsIdentifiedByItsContent(t *testing.T) {
 
 	// An import of an earlier file may be a rollback, so it is no success if it stores nothing.
 	cluster.requireRun(0, "Stored 3 keys", "import", cluster.writeFile("input", strings.ReplaceAll(lines, "imported", "upgraded")), "--checkpoint", cluster.getPath("checkpoint"))
-	cluster.requireRun(1, "a later import of this token has overwritten keys", "import", cluster.getPath("copy"))
+	cluster.requireRun(1, "a later import has overwritten keys", "import", cluster.getPath("copy"))
 	cluster.requireRun(0, "Stored 3 keys", "import", cluster.getPath("copy"), "--job", "rollback")
 	cluster.requireContent(racedValues)
 }
@@ -90,14 +88,11 @@ func (c *bulkCluster) importAfterKilledImport(killedFlags ...string) (second *pr
 func TestKilledImportOfAnotherTokenHidesNoKey(t *testing.T) {
 	t.Parallel()
 	cluster := startBulkCluster(t, 1)
-	second, _ := cluster.importAfterKilledImport(cluster.createArchivedToken("other", "--role", "write").fileFlag)
-	item, err := cluster.client.Get(t.Context(), "key")
-	requireNoError(t, err)
-	var violation error
-	if second.command.ProcessState.Success() && string(item.Value) != "new" {
-		violation = fmt.Errorf("the import succeeded, and left the value %q", item.Value)
-	}
-	knownbug.ExpectFailure(t, "bug-killed-import-of-another-token", violation)
+	second, arguments := cluster.importAfterKilledImport(cluster.createArchivedToken("other", "--role", "write").fileFlag)
+	second.requireExit(t, 1, "values of another token's import")
+	cluster.requireRun(1, "values of another token's import", arguments...)
+	cluster.requireRun(0, "Stored 1 keys", append(arguments, "--job", "second")...)
+	cluster.requireContent(map[string]string{"key": "new"})
 }
 
 func TestImportFailsIfAKilledOneHasStoredItsSkippedKeys(t *testing.T) {
@@ -116,7 +111,7 @@ func TestRestoreThatMayRevertALaterImportIsNoRepetition(t *testing.T) {
 	cluster, _, path := startBackedUpCluster(t)
 	cluster.requireRun(0, "Restored 200 keys", "backup", "restore", path, "--overwrite")
 	cluster.requireRun(0, "overwrote 1", "import", cluster.writeFile("mistake", formatLines(t, map[string]string{"k1": "mistake"})))
-	cluster.requireRun(1, "a later import of this token", "backup", "restore", path, "--overwrite")
+	cluster.requireRun(1, "a later import", "backup", "restore", path, "--overwrite")
 }
 
 func TestRepeatedRestoreReadsAGrowingArchiveAtItsFirstPoint(t *testing.T) {

@@ -3,13 +3,13 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
-	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -34,7 +34,8 @@ func GetLastRestore(ctx context.Context, cluster bulk.Cluster, options RestoreOp
 	return newLastRestore(record.Run, options), err
 }
 
-// newLastRestore lets a repetition add --overwrite, until the restore has ended. From then on that is another command.
+// newLastRestore treats an added --overwrite as another job once the restore has ended. Until every key is stored, both
+// meanings have one result. In between it is ambiguous, and Complete refuses it.
 func newLastRestore(run client.RestoreRun, options RestoreOptions) LastRestore {
 	addsOverwrite := (options.MayOverwrite || options.DeleteExtraKeys) && !strings.HasPrefix(run.ID, overwriteRunPrefix)
 	if run.Phase == wire.RestoreEnded && addsOverwrite {
@@ -56,6 +57,10 @@ func (last LastRestore) IsImported(job bulk.Job) bool {
 // Complete needs IsImported. It opens the remaining shards, or returns the result of bulk.Job.NewRepetitionError.
 func (last LastRestore) Complete(ctx context.Context, cluster bulk.Cluster) (RestoreTotals, error) {
 	totals := RestoreTotals{Generation: last.run.Generation, WasImported: true}
+	if last.addsOverwrite {
+		return totals, fmt.Errorf("%w: the restore of %s without --overwrite has stored every key, and clients may have written since. "+
+			"To complete it and keep those writes, omit --overwrite. %s", ErrNothingRestored, last.Job.FormatStart(), bulk.NewJobAdvice)
+	}
 	states, err := getRestorableStates(ctx, cluster)
 	if err != nil {
 		return totals, err
@@ -73,13 +78,6 @@ func (last LastRestore) Complete(ctx context.Context, cluster bulk.Cluster) (Res
 	}
 	if _, err := openShards(ctx, cluster, func(_ int, generation uint64) bool { return generation <= last.run.Generation }); err != nil {
 		return totals, err
-	}
-	if run := last.run; last.addsOverwrite {
-		// The ended run must have the flag, or the repetition of this command would be a new job. A node of format 7 refuses that.
-		run.ID = overwriteRunPrefix + run.ID
-		if !errors.Is(commitPhase(context.WithoutCancel(ctx), cluster, run, wire.RestoreEnded), publicapi.ErrPreconditionFailed) {
-			return totals, refusal
-		}
 	}
 	endRun(ctx, cluster, last.run)
 	return totals, refusal
@@ -108,4 +106,18 @@ func (last LastRestore) checkNotImported(job bulk.Job) error {
 			`"shiftkv backup abort-restore --accept-data-loss" opens the remaining shards, and loses nothing in this case`)
 	}
 	return nil
+}
+
+// checkNotReplaced refuses job if an earlier restore has completed it. The catalog has only the last
+// one, so this also moves that to the shards' records before job replaces it.
+func (last LastRestore) checkNotReplaced(ctx context.Context, cluster bulk.Cluster, job bulk.Job) error {
+	if last.Job.HasSameInput(job) {
+		return nil
+	}
+	var replaced bulk.Job
+	// The repetition of a restore without --overwrite erases nothing.
+	if last.run.Phase >= wire.RestoreOpening && strings.HasPrefix(last.run.ID, overwriteRunPrefix) {
+		replaced = last.Job
+	}
+	return cluster.ReplaceRestoreJob(ctx, replaced, job)
 }

@@ -81,7 +81,7 @@ func Restore(ctx context.Context, cluster bulk.Cluster, summary Summary, sorter 
 	return totals, explainForbidden(err)
 }
 
-// prepareRun selects job.run, and changes nothing in the cluster.
+// prepareRun selects job.run, and changes no key and no restore record.
 func (job *restorer) prepareRun(ctx context.Context) error {
 	record, err := getRestoreRecord(ctx, job.cluster)
 	if err != nil {
@@ -116,10 +116,13 @@ func (job *restorer) prepareRun(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := job.checkContent(ctx); err != nil || !job.options.MayOverwrite {
+	if err = job.checkContent(ctx); err == nil && job.options.MayOverwrite {
+		err = job.checkPages(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	return job.checkPages(ctx)
+	return last.checkNotReplaced(ctx, job.cluster, job.options.Job)
 }
 
 // undoPreviousRun follows the refusal of prepareRun. If the same job was interrupted before it changed a key, and has now

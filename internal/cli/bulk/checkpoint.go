@@ -49,6 +49,10 @@ type checkpointState struct {
 	IsComplete bool `json:"is_complete,omitempty"`
 }
 
+func (state checkpointState) isImportWithoutRun() bool {
+	return strings.HasPrefix(state.Job, ImportAction) && state.ImportID == ""
+}
+
 // OpenCheckpoint resumes the file at path, or creates it. With an empty path, nothing is saved.
 func OpenCheckpoint(path, job string) (*Checkpoint, error) {
 	checkpoint, exists, err := loadCheckpoint(path, job)
@@ -74,7 +78,7 @@ func loadCheckpoint(path, job string) (checkpoint *Checkpoint, exists bool, err 
 	switch {
 	case json.Unmarshal(content, &saved) != nil || saved.Job == "" || saved.KeyCounts == nil:
 		return nil, true, fmt.Errorf("%q exists, and is not a checkpoint file", path)
-	case strings.HasPrefix(saved.Job, ImportAction) && saved.ImportID == "":
+	case saved.isImportWithoutRun():
 		return nil, true, checkpoint.newRefusal(errors.New("it is from an earlier release, and the upgrade has ended its import"))
 	case saved.Job != job:
 		return nil, true, fmt.Errorf("the checkpoint %q is for %q, and this is %q; remove it to start again", path, saved.Job, job)
@@ -115,7 +119,7 @@ func (checkpoint *Checkpoint) addKeyCount(shard, count int) error {
 }
 
 func (checkpoint *Checkpoint) saveState() error {
-	if checkpoint.path == "" {
+	if checkpoint.path == "" || checkpoint.state.isImportWithoutRun() {
 		return nil
 	}
 	content, err := json.Marshal(checkpoint.state)

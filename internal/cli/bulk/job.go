@@ -31,8 +31,9 @@ const (
 // Job is what the cluster records of a command that changes many keys, so that a repetition continues it. No field depends
 // on when the repetition runs. The record only grows: the fields from InputDigest on are appended later.
 type Job struct {
-	// Command identifies the action and its options. Source identifies the input before it is read, and is zero for a pipe.
-	Command, Source uint64
+	// Command identifies the action and its options.
+	Command uint64
+	Source  Source
 	// StartedAt is the time from which an age such as "2h ago" counts.
 	StartedAt time.Time
 	// InputDigest is zero until the job may store keys. Instant, unless zero, is the point at which it has read an archive.
@@ -44,13 +45,26 @@ type Job struct {
 	IsProcessed bool
 }
 
-// NewJob returns a job that starts now. source is empty for a pipe.
-func NewJob(source string, command ...any) Job {
-	job := Job{Command: max(1, xxhash.Sum64String(fmt.Sprintf("%#v", command))), StartedAt: time.UnixMilli(time.Now().UnixMilli())}
-	if source != "" {
-		job.Source = max(1, xxhash.Sum64String(source))
-	}
-	return job
+// Source describes an input before it is read, and is zero for a pipe.
+type Source struct {
+	// SampleHash is equal for equal inputs, so it only proves that two differ.
+	SampleHash uint32
+	// InstanceHash, if SampleHash is equal too, is equal only for one archive, or for one file that has not been modified.
+	InstanceHash uint32
+}
+
+// NewSource hashes the descriptions for the fields of a Source.
+func NewSource(sample, instance string) Source {
+	return Source{max(1, uint32(xxhash.Sum64String(sample))), uint32(xxhash.Sum64String(sample + instance))}
+}
+
+func (source Source) getNumber() uint64 {
+	return uint64(source.SampleHash)<<32 | uint64(source.InstanceHash)
+}
+
+// NewJob returns a job that starts now.
+func NewJob(source Source, command ...any) Job {
+	return Job{Command: max(1, xxhash.Sum64String(fmt.Sprintf("%#v", command))), Source: source, StartedAt: time.UnixMilli(time.Now().UnixMilli())}
 }
 
 // String returns the record, which has at most 64 bytes without IsStored and IsProcessed, and is empty for the zero Job.
@@ -58,7 +72,7 @@ func (job Job) String() string {
 	if job.Command == 0 {
 		return ""
 	}
-	fields := []uint64{job.Command, job.Source, uint64(job.StartedAt.UnixMilli())}
+	fields := []uint64{job.Command, job.Source.getNumber(), uint64(job.StartedAt.UnixMilli())}
 	if job.InputDigest != 0 {
 		fields = append(fields, job.InputDigest, uint64(max(0, job.Instant.UnixMicro())))
 	}
@@ -82,7 +96,7 @@ func ParseJob(record string) Job {
 	for index, text := range texts[:min(len(texts)-1, len(fields))] {
 		fields[index], _ = strconv.ParseUint(text, 36, 64) // The comparison below finds a malformed field.
 	}
-	job := Job{Command: fields[0], Source: fields[1], StartedAt: time.UnixMilli(int64(fields[2])), InputDigest: fields[3]}
+	job := Job{Command: fields[0], Source: Source{uint32(fields[1] >> 32), uint32(fields[1])}, StartedAt: time.UnixMilli(int64(fields[2])), InputDigest: fields[3]}
 	job.IsStored, job.IsProcessed = fields[5] == storedField, slices.Contains(fields[5:], processedField)
 	if fields[4] != 0 {
 		job.Instant = time.UnixMicro(int64(fields[4]))
@@ -93,14 +107,23 @@ func ParseJob(record string) Job {
 	return job
 }
 
-// HasSameSource reports whether both jobs have one command, and one input as far as that shows before it is read.
+// HasSameSource reports whether both jobs have one command, and one archive or one unmodified file.
 func (job Job) HasSameSource(other Job) bool {
-	return job.Source != 0 && job.Command == other.Command && job.Source == other.Source
+	return job.mayHaveSameSource(other) && job.Source == other.Source
+}
+
+func (job Job) mayHaveSameSource(other Job) bool {
+	return job.Source != Source{} && job.Command == other.Command && job.Source.SampleHash == other.Source.SampleHash
 }
 
 // HasSameInput reports whether both jobs have one command, and have read equal inputs.
 func (job Job) HasSameInput(other Job) bool {
 	return job.InputDigest != 0 && job.Command == other.Command && job.InputDigest == other.InputDigest
+}
+
+// mayHaveSameInput is false only if job is known to differ from read, which has its InputDigest.
+func (job Job) mayHaveSameInput(read Job) bool {
+	return job.HasSameInput(read) || job.HasSameSource(read) || job.InputDigest == 0 && job.mayHaveSameSource(read)
 }
 
 // FormatStart returns StartedAt for a message.
@@ -138,7 +161,7 @@ func (job Job) NewRepetitionError(now time.Time, objection string) error {
 	return fmt.Errorf("the same command has completed its job of %s, but %s. %s", job.FormatStart(), objection, NewJobAdvice)
 }
 
-// listedJob is one of the token's runs. Its job is zero unless this program has recorded one.
+// listedJob is a run of the token, or a job of another token with shared prefixes. Its job is zero unless this program has recorded one.
 type listedJob struct {
 	client.OpenImport
 	job Job
@@ -146,7 +169,12 @@ type listedJob struct {
 	isFinished bool
 }
 
-// jobList has the token's runs, oldest first.
+// hasStartedIn is false for a run whose process has ended during its start, and so has read and stored nothing.
+func (listed listedJob) hasStartedIn(shards []int) bool {
+	return listed.ShardCount == len(shards) || listed.job.InputDigest != 0 || listed.isFinished || listed.IsAborted()
+}
+
+// jobList is in the order of the starts.
 type jobList struct {
 	jobs []listedJob
 	// recordsJobs is false until the cluster has finalized wire.SafetyFormat.
@@ -156,10 +184,10 @@ type jobList struct {
 func (cluster Cluster) listJobs(ctx context.Context, shards []int) (list jobList, err error) {
 	err = cluster.RunRequest(ctx, func(ctx context.Context) error {
 		imports, err := cluster.Client.ListImports(ctx, shards)
-		for index, run := range slices.Concat(imports.Runs, imports.FinishedJobs) {
-			if run.IsOwn {
+		for _, run := range slices.Concat(imports.Runs, imports.FinishedJobs, imports.SharedJobs) {
+			if run.IsOwn || run.Job != "" {
 				job := ParseJob(strings.TrimSuffix(run.Job, wire.AbortedJobSuffix))
-				list.jobs = append(list.jobs, listedJob{run, job, index >= len(imports.Runs) && !run.IsAborted()})
+				list.jobs = append(list.jobs, listedJob{run, job, run.IsFinished && !run.IsAborted()})
 			}
 		}
 		list.recordsJobs = imports.RecordsJobs
@@ -191,9 +219,9 @@ func (list jobList) newRepetitionError(job Job, isRestore bool) error {
 		switch {
 		case later.job == job || !later.StartedAt.After(job.StartedAt):
 		case later.OverwrittenCount > 0:
-			objection = "a later import of this token has overwritten keys"
+			objection = "a later import has overwritten keys"
 		case later.CreatedCount > 0 && isRestore:
-			objection = "a later import of this token has created keys"
+			objection = "a later import has created keys"
 		case later.job.IsStored:
 			objection = "a later restore of a prefix may have deleted keys"
 		}
@@ -205,6 +233,26 @@ func (list jobList) newRepetitionError(job Job, isRestore bool) error {
 func (cluster Cluster) NewRepetitionError(ctx context.Context, job Job) error {
 	list, err := cluster.listJobs(ctx, cluster.Sharding.ListShards())
 	return cmp.Or(err, list.newRepetitionError(job, true))
+}
+
+// ReplaceRestoreJob precedes job, a restore of all shards. It refuses one that the shards have recorded, and records
+// replaced, which is the complete restore in the catalog, or zero.
+func (cluster Cluster) ReplaceRestoreJob(ctx context.Context, replaced, job Job) error {
+	run := client.NewImportRun(cluster.Sharding.ListShards())
+	list, err := cluster.listJobs(ctx, run.Shards)
+	if err != nil || !list.recordsJobs {
+		return err
+	}
+	if listed, exists := list.findJob(func(listed listedJob) bool { return listed.job.mayHaveSameInput(job) }); exists {
+		return listed.job.NewRepetitionError(time.Now(), "another restore has followed it")
+	}
+	run.Job = replaced.String()
+	// A shard that cannot store the record, because it is full or closed, must not prevent the restore.
+	if _, isRecorded := list.findJob(func(listed listedJob) bool { return listed.Job == run.Job }); run.Job != "" && !isRecorded {
+		_, _ = cluster.sendCleanupAction(ctx, cluster.Client.OpenImportRun, run)
+		JobRecord{cluster: cluster, run: run}.Finish(ctx)
+	}
+	return nil
 }
 
 // JobRecord holds the Job of a command that stores its keys by other means. It is a run without keys, in every shard, so
@@ -228,6 +276,9 @@ func (cluster Cluster) RecordJob(ctx context.Context, job Job) (JobRecord, error
 	}
 	record.run = run
 	if listed, exists := list.findJob(func(listed listedJob) bool { return listed.job.HasSameSource(job) }); exists {
+		if !listed.IsOwn {
+			return record, fmt.Errorf("another token has started the same command at %s: give an absolute time, or add --job with a new name", listed.job.FormatStart())
+		}
 		run.ID, record.Job, record.IsResumed, record.IsComplete = listed.ID, listed.job, true, listed.isFinished
 		run.Job = listed.job.String()
 		return record, listed.job.CheckAge(job.StartedAt)
@@ -255,7 +306,7 @@ func (cluster Cluster) DiscardJobRecord(ctx context.Context, job Job) {
 	ctx, cancel := context.WithTimeout(ctx, client.ImportCleanupTimeout)
 	defer cancel()
 	list, _ := cluster.listJobs(ctx, cluster.Sharding.ListShards()) // After an error, the record expires.
-	if listed, exists := list.findJob(func(listed listedJob) bool { return listed.job.HasSameSource(job) }); exists && !listed.IsAborted() {
+	if listed, exists := list.findJob(func(listed listedJob) bool { return listed.job.HasSameSource(job) }); exists && listed.IsOwn && !listed.IsAborted() {
 		JobRecord{cluster: cluster, run: &client.ImportRun{ID: listed.ID, Shards: cluster.Sharding.ListShards(), Job: listed.Job}}.Discard(ctx)
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 func TestJobRecordOnlyGrows(t *testing.T) {
 	latest := time.Date(2200, 1, 1, 0, 0, 0, 0, time.Local)
-	started := Job{Command: math.MaxUint64, Source: math.MaxUint64, StartedAt: latest}
+	started := Job{Command: math.MaxUint64, Source: Source{math.MaxUint32, math.MaxUint32}, StartedAt: latest}
 	read := started
 	read.InputDigest, read.Instant = math.MaxUint64, latest
 	stored := read
@@ -33,7 +33,7 @@ func TestJobRecordOnlyGrows(t *testing.T) {
 }
 
 func TestLateRepetitionOfACompleteJobFails(t *testing.T) {
-	job := NewJob("source", "command")
+	job := NewJob(Source{}, "command")
 	for delay, expected := range map[time.Duration]bool{time.Hour: true, 24 * time.Hour: false} {
 		err := job.NewRepetitionError(job.StartedAt.Add(delay), "")
 		if _, isSuccess := errors.AsType[CompleteJobError](err); isSuccess != expected {

@@ -28,8 +28,9 @@ func (run *Run) recordCompletePart(ctx context.Context) error {
 	return err
 }
 
-// CheckParts refuses to finish an import of this token while a shard's part has not succeeded, or its job has keys left.
-func (cluster Cluster) CheckParts(ctx context.Context, run *client.ImportRun) error {
+// CheckParts refuses to finish an import that the token can list while a shard has no record of a part's success, or its job has keys
+// left. arePartsComplete is the operator's statement for the parts that leave no record.
+func (cluster Cluster) CheckParts(ctx context.Context, run *client.ImportRun, arePartsComplete bool) error {
 	list, err := cluster.listJobs(ctx, run.Shards)
 	listed, exists := list.findID(run.ID)
 	// The finish itself reports a shard that has lost the run or its keys.
@@ -41,12 +42,14 @@ func (cluster Cluster) CheckParts(ctx context.Context, run *client.ImportRun) er
 			return nil
 		}
 	}
-	const advice = `Run each part, which keeps later writes, and finish again. To give up, run "shiftkv import abort"`
+	const advice = `Run each part, which keeps later writes, and finish again. To give up, run "shiftkv import abort". ` +
+		`A part of an earlier release or format leaves no record: if all parts have exited with 0, add --parts-succeeded`
 	switch {
 	case listed.job.Command != 0 && !listed.job.IsProcessed:
 		return errors.New(`its command has not processed all keys. Repeat that command, which keeps later writes. To give up, run "shiftkv import abort"`)
-	case listed.Job == partsBegun, listed.Job == "" && listed.StoredCount == 0:
-		return errors.New("no part has succeeded. " + advice)
+	case arePartsComplete:
+	case listed.Job == partsBegun, listed.Job == "":
+		return errors.New("no part has succeeded, as far as the shards know. " + advice)
 	case listed.Job == partsComplete && listed.JobShardCount < len(run.Shards):
 		return fmt.Errorf("the parts that have succeeded cover only %d of %d shards. %s", listed.JobShardCount, len(run.Shards), advice)
 	}

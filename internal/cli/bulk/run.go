@@ -47,9 +47,10 @@ type RunOptions struct {
 	// Action names what the checkpoint is valid for. It starts with ImportAction.
 	Action                    string
 	InputPath, CheckpointPath string
-	// Job, unless zero, lets a repetition find the run. IsSourceExact means that its source determines the input.
-	Job           Job
-	IsSourceExact bool
+	// Job, unless zero, lets a repetition find the run.
+	Job Job
+	// IsSameInput is the operator's statement that a command which has not read its file to the end had this content.
+	IsSameInput bool
 }
 
 // Run is one process's use of an import run, from before it reads its input until its result.
@@ -57,14 +58,15 @@ type Run struct {
 	Checkpoint *Checkpoint
 
 	cluster Cluster
-	// run is replaced and never modified once its renewal has started.
+	// run is replaced and never modified once its renewal has started. A repetition may have no ID until SelectJob.
 	run *client.ImportRun
 	// isOwner means that this command starts and ends the run, which no other input shares.
 	isOwner bool
 	// isResumed means that an earlier process has saved the checkpoint, or recorded the job.
 	isResumed bool
-	// known has the token's runs from before this process. selected has the fields that Import appends to job.
-	known         jobList
+	// recordsJobs is that of jobList, and isSameInput that of RunOptions.
+	recordsJobs, isSameInput bool
+	// job is as the cluster has it. selected describes this process's input, and has the fields that Import appends to job.
 	job, selected Job
 	// initialStatus counts the keys that earlier processes have stored.
 	initialStatus client.ImportRunStatus
@@ -79,25 +81,26 @@ func (cluster Cluster) OpenRun(ctx context.Context, options RunOptions) (*Run, e
 	}
 	checkpoint, isResumed, err := loadCheckpoint(options.CheckpointPath, fmt.Sprintf("%s, part %s, into cluster %s", options.Action, cluster.Part, cluster.Sharding.ClusterID))
 	if err == nil {
-		err = checkpoint.checkInputSource(options.InputPath, options.Job.Source)
+		err = checkpoint.checkInputSource(options.InputPath, options.Job.Source.getNumber())
 	}
 	run := &Run{
 		Checkpoint: checkpoint, cluster: cluster, run: &client.ImportRun{Shards: cluster.Sharding.ListShards()},
-		isOwner: options.ID == "", isResumed: isResumed, job: options.Job, stopRenewal: func() {},
+		isOwner: options.ID == "", isResumed: isResumed, isSameInput: options.IsSameInput, job: options.Job, selected: options.Job, stopRenewal: func() {},
 	}
-	if err == nil && (options.ID != "" || options.Job.Command != 0) {
-		run.known, err = cluster.listJobs(ctx, run.run.Shards)
+	var list jobList
+	if err == nil {
+		list, err = cluster.listJobs(ctx, run.run.Shards)
 	}
-	switch {
+	switch run.recordsJobs = list.recordsJobs; {
 	case err != nil:
 	case options.ID != "":
-		if listed, _ := run.known.findID(options.ID); run.known.recordsJobs && (listed.Job == "" || strings.HasPrefix(listed.Job, partsBegun)) {
+		if listed, _ := list.findID(options.ID); list.recordsJobs && (listed.Job == "" || strings.HasPrefix(listed.Job, partsBegun)) {
 			run.run.Job = partsBegun
 		}
 		run.run.ID = options.ID
 		err = run.resumeImport(ctx, func(refusal error) error { return refusal })
 	case checkpoint.state.ImportID != "":
-		listed, _ := run.known.findID(checkpoint.state.ImportID)
+		listed, _ := list.findID(checkpoint.state.ImportID)
 		run.job, run.run.ID, run.run.Fence = listed.job, checkpoint.state.ImportID, max(checkpoint.state.Fence, listed.Fence)+1
 		err = run.resumeImport(ctx, func(refusal error) error {
 			// Unlike abortImport, this keeps the record of the job, which refuses a repetition without the checkpoint.
@@ -108,7 +111,7 @@ func (cluster Cluster) OpenRun(ctx context.Context, options RunOptions) (*Run, e
 			return checkpoint.newRefusal(refusal)
 		})
 	default:
-		err = run.openJob(ctx, options.IsSourceExact)
+		err = run.openJob(ctx, list)
 	}
 	if err != nil {
 		return nil, err
@@ -117,7 +120,6 @@ func (cluster Cluster) OpenRun(ctx context.Context, options RunOptions) (*Run, e
 }
 
 func (run *Run) startImport(ctx context.Context) error {
-	run.stopRenewal()
 	if run.run = client.NewImportRun(run.run.Shards); run.hasJob() {
 		run.run.Job = run.job.String()
 	} else {
@@ -187,7 +189,7 @@ func (run *Run) Fail(ctx context.Context, totals *ImportTotals, failure error) e
 	if run.GetOpenID() == "" {
 		action = run.cluster.Client.AbortImportRun
 	}
-	if run.isOwner {
+	if run.isOwner && run.run.ID != "" {
 		status, err := run.cluster.sendCleanupAction(ctx, action, run.run)
 		if run.correctTotals(totals, status, false); err != nil {
 			failure = errors.Join(failure, client.ErrImportUnsettled)
@@ -278,7 +280,7 @@ func (run *Run) GetStartVersion(shard int) (uint64, error) {
 // GetOpenID returns the ID of an import that stays open after a failure, or an empty string.
 func (run *Run) GetOpenID() string {
 	// Nothing identifies the job of a pipe until that has been read.
-	if run.run.IsTransient || run.hasJob() && run.job.Source == 0 && run.job.InputDigest == 0 && run.Checkpoint.path == "" {
+	if run.run.IsTransient || run.hasJob() && run.job.Source == (Source{}) && run.job.InputDigest == 0 && run.Checkpoint.path == "" {
 		return ""
 	}
 	return run.run.ID

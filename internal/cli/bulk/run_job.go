@@ -10,30 +10,83 @@ import (
 	"github.com/jorvik-press/shiftkv/client"
 )
 
-// A run with a Job is a named import whose name the cluster finds. A process selects it in two steps, because it must start
-// before it reads its input: first by the job's source, and then by the digest of what it has read.
+// A run with a Job is a named import whose name the cluster finds. One rule selects it:
+//
+//   - A job is identified by its Command and its InputDigest, which is the hash of the whole input.
+//   - A command records its start before it reads. If it ends before it has the digest, only its own Source continues it.
+//   - A command that cannot tell whether it is an earlier job is refused, and names the flags that decide.
+//
+// See journal/jobs.md.
 
-// openJob resumes the run of an earlier process with the same source, or else starts one. Unless isSourceExact, it
-// leaves a run with a digest to SelectJob, because that may be the job of another input.
-func (run *Run) openJob(ctx context.Context, isSourceExact bool) error {
-	listed, exists := run.known.findJob(func(listed listedJob) bool {
-		return listed.job.HasSameSource(run.job) && (isSourceExact || !listed.isFinished && listed.job.InputDigest == 0)
-	})
-	switch {
-	case !exists:
-		return run.startImport(ctx)
-	case listed.isFinished || listed.IsAborted() || listed.job.InputDigest != 0 || listed.ShardCount == len(run.run.Shards):
-		return run.continueJob(ctx, listed)
+// openJob starts a run, unless an earlier process with the same source has started one. SelectJob decides which run is used.
+func (run *Run) openJob(ctx context.Context, list jobList) error {
+	listed, exists := list.findJob(func(listed listedJob) bool { return listed.IsOwn && listed.job.HasSameSource(run.job) })
+	if exists {
+		if run.job, run.isResumed = listed.job, true; listed.hasStartedIn(run.run.Shards) {
+			return nil
+		}
+		run.run.ID, run.isResumed = listed.ID, false
+		run.abortImport(ctx)
 	}
-	// That process has not started in every shard, so it has read and stored nothing.
-	run.run.ID, run.job = listed.ID, listed.job
-	run.abortImport(ctx)
 	return run.startImport(ctx)
 }
 
+// SelectJob follows the reading of the input, whose content digest identifies. If an earlier process had that input, this
+// one continues its job, or returns the result of Job.NewRepetitionError. instant becomes Job.Instant. After an error, the
+// caller must not use run.
+func (run *Run) SelectJob(ctx context.Context, digest uint64, instant time.Time) error {
+	run.selected.InputDigest, run.selected.Instant = max(1, digest), instant
+	if !run.hasJob() || run.run.ID != "" && run.job.HasSameInput(run.selected) {
+		return nil
+	}
+	list, err := run.cluster.listJobs(ctx, run.run.Shards)
+	if err != nil {
+		return run.Fail(ctx, new(ImportTotals), err)
+	}
+	listed, err := list.selectJob(run.selected, run.run, run.isSameInput)
+	if err != nil {
+		return errors.Join(err, run.Discard(ctx))
+	}
+	if listed.ID == run.run.ID {
+		return nil
+	}
+	if run.run.ID != "" {
+		// The checkpoint must never name the aborted run, so it goes first. A resumption saves it again.
+		if err := run.RemoveCheckpoint(); err != nil {
+			return err
+		}
+		run.abortImport(ctx)
+	}
+	return run.continueJob(ctx, list, listed)
+}
+
+// selectJob returns the run of the job read. own is the run that the process has started or that its checkpoint names, and
+// may have no ID. isSameInput is RunOptions.IsSameInput.
+func (list jobList) selectJob(read Job, own *client.ImportRun, isSameInput bool) (listedJob, error) {
+	if listed, exists := list.findJob(func(listed listedJob) bool { return listed.IsOwn && listed.job.HasSameInput(read) }); exists {
+		return listed, nil
+	}
+	// Another token could record any job, so its record is no evidence for continuing or for a success.
+	if listed, exists := list.findJob(func(listed listedJob) bool { return !listed.IsOwn && listed.job.mayHaveSameInput(read) }); exists {
+		return listed, fmt.Errorf("another token has started this job at %s, and only that token can continue it. %s", listed.job.FormatStart(), NewJobAdvice)
+	}
+	// The oldest start keeps the most writes.
+	for _, listed := range list.jobs {
+		job := listed.job
+		if listed.ID != own.ID && (job.InputDigest != 0 || !listed.hasStartedIn(own.Shards) || !job.mayHaveSameSource(read)) {
+			continue
+		}
+		if job.Source == read.Source || isSameInput {
+			return listed, nil
+		}
+		return listed, fmt.Errorf("the command of %s has not read its file to the end, so this one may be a copy or a correction. "+
+			"If the content is the same, add --same-input, which keeps the writes since then. %s", job.FormatStart(), NewJobAdvice)
+	}
+	return listedJob{}, fmt.Errorf("the input has changed since its job started, or the cluster has lost that job. %s", NewJobAdvice)
+}
+
 // continueJob makes listed the run of this process, unless it is complete.
-func (run *Run) continueJob(ctx context.Context, listed listedJob) error {
-	run.stopRenewal()
+func (run *Run) continueJob(ctx context.Context, list jobList, listed listedJob) error {
 	run.run, run.job, run.isResumed = &client.ImportRun{ID: listed.ID, Shards: run.run.Shards, Fence: listed.Fence + 1}, listed.job, true
 	explainRefusal := func(refusal error) error {
 		return fmt.Errorf("the job of %s cannot be continued safely: %w. Its stored keys remain. %s", listed.job.FormatStart(), refusal, NewJobAdvice)
@@ -55,40 +108,10 @@ func (run *Run) continueJob(ctx context.Context, listed listedJob) error {
 	if listed.Refusal != "" {
 		return listed.job.NewRepetitionError(time.Now(), "a restore has changed keys since")
 	}
-	return run.known.newRepetitionError(listed.job, listed.job.IsStored)
+	return list.newRepetitionError(listed.job, listed.job.IsStored)
 }
 
-// SelectJob follows the reading of the input, whose content digest identifies. If an earlier process had that input, this
-// one continues its job, or returns the result of Job.NewRepetitionError. instant becomes Job.Instant. After an error, the
-// caller must not use run.
-func (run *Run) SelectJob(ctx context.Context, digest uint64, instant time.Time) error {
-	read := Job{Command: run.job.Command, InputDigest: max(1, digest), Instant: instant}
-	if !run.hasJob() || run.job.HasSameInput(read) {
-		return nil
-	}
-	listed, exists := run.known.findJob(func(listed listedJob) bool { return listed.job.HasSameInput(read) })
-	switch isUnused := run.job.InputDigest == 0; {
-	case exists:
-		// The checkpoint must never name the aborted run, so it goes first. A resumption saves it again.
-		if err := run.RemoveCheckpoint(); err != nil {
-			return err
-		}
-		if isUnused {
-			run.abortImport(ctx)
-		}
-		return run.continueJob(ctx, listed)
-	case !isUnused:
-		// The file has another content with the same source.
-		run.job, run.isResumed = Job{Command: run.job.Command, Source: run.job.Source, StartedAt: time.Now()}, false
-		if err := run.startImport(ctx); err != nil {
-			return err
-		}
-	}
-	run.selected = read
-	return nil
-}
-
-func (run *Run) hasJob() bool { return run.job.Command != 0 && run.known.recordsJobs }
+func (run *Run) hasJob() bool { return run.job.Command != 0 && run.recordsJobs }
 
 // GetJob returns the job as the cluster has it, and whether an earlier process has started it.
 func (run *Run) GetJob() (_ Job, isResumed bool) { return run.job, run.isResumed }
@@ -124,6 +147,10 @@ func (run *Run) checkOverlap(ctx context.Context) error {
 			job.IsProcessed = true
 			if err := run.extendJob(ctx, job); err != nil {
 				return err
+			}
+			if earlier.ID != "" && !earlier.IsOwn {
+				return fmt.Errorf(`the skipped keys may have the values of another token's import of %s, which has stored keys meanwhile, and is not finished. `+
+					`If that import should win, accept the result with "shiftkv import finish %s". %s`, earlier.StartedAt.Format(time.RFC3339), own.ID, NewJobAdvice)
 			}
 			return fmt.Errorf(`the skipped keys may have the values of the earlier import %[1]s, which may have stored keys meanwhile, and is not finished. `+
 				`If that import should win, complete it and repeat this command, or accept the result with "shiftkv import finish %[2]s". `+

@@ -23,7 +23,7 @@ func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFla
 		last, err = backup.GetLastRestore(ctx, cluster, options)
 	}
 	// A refusal for other data is no attempt of the command that adds --overwrite.
-	recorded := bulk.NewJob("restore", job.Command, job.Source, options.MayOverwrite)
+	recorded := bulk.NewJob(job.Source, "age", job.Command, options.MayOverwrite)
 	isResumed := isDirectory(input.path) && last.Job.HasSameSource(job)
 	switch {
 	case err != nil:
@@ -89,7 +89,7 @@ func restorePrefix(ctx context.Context, command *cobra.Command, flags *importFla
 	job, err := input.newJob(flags.jobName, options.DeleteExtraKeys, options.MayOverwrite || options.DeleteExtraKeys)
 	var run *bulk.Run
 	if err == nil {
-		run, err = cluster.OpenRun(ctx, bulk.RunOptions{Action: bulk.ImportAction, Job: job, IsSourceExact: isDirectory(input.path)})
+		run, err = cluster.OpenRun(ctx, bulk.RunOptions{Action: bulk.ImportAction, Job: job, IsSameInput: flags.isSameInput})
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", backup.ErrNothingRestored, err)

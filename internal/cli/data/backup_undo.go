@@ -168,7 +168,7 @@ func (command *undoCommand) undoChanges(ctx context.Context, cluster bulk.Cluste
 // recordJob records only a job with an age. With any other time, the archive and the feed tell a repetition all that it needs.
 func (command *undoCommand) recordJob(ctx context.Context, cluster bulk.Cluster) (bulk.JobRecord, error) {
 	options := command.options
-	job := bulk.NewJob("archive", "undo", command.flags.jobName, slices.Sorted(slices.Values(options.TokenIDs)), command.since.getIdentity(), options.Prefix, options.KeepsCreated)
+	job := bulk.NewJob(bulk.NewSource("archive", ""), "undo", command.flags.jobName, slices.Sorted(slices.Values(options.TokenIDs)), command.since.getIdentity(), options.Prefix, options.KeepsCreated)
 	if command.isDryRun || !command.since.isAge() {
 		return bulk.JobRecord{Job: job}, nil
 	}

@@ -93,7 +93,8 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 		action += " --job " + name
 	}
 	run, err := cluster.OpenRun(ctx, bulk.RunOptions{
-		ID: command.importID, Action: action, InputPath: path, CheckpointPath: command.flags.checkpointPath, Job: bulk.NewJob(describeFile(path), action),
+		ID: command.importID, Action: action, InputPath: path, CheckpointPath: command.flags.checkpointPath,
+		Job: bulk.NewJob(describeFile(path), action), IsSameInput: command.flags.isSameInput,
 	})
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)

@@ -78,8 +78,9 @@ func newImportFinishCommand() *cobra.Command {
 It fails if a shard may have lost keys of the import. It also fails, and leaves the import open, if no part has
 succeeded for some shard. If it is interrupted, repeat it.`,
 	}
+	arePartsComplete := command.Flags().Bool("parts-succeeded", false, "confirm that all parts have succeeded, also those of an earlier release, which leave no record")
 	return addImportEnd(command, func(ctx context.Context, cluster bulk.Cluster, run *client.ImportRun, isJSON bool) error {
-		if err := cluster.CheckParts(ctx, run); err != nil {
+		if err := cluster.CheckParts(ctx, run, *arePartsComplete); err != nil {
 			return fmt.Errorf("the import stays open: %w", err)
 		}
 		status, err := cluster.SendRunAction(ctx, cluster.Client.FinishImportRun, run)

@@ -11,49 +11,56 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/archive"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 )
 
-// sampleSize is the number of bytes at each end of a file that identify it until it has been read.
+// sampleSize is the number of bytes at each end of a file in bulk.Source.SampleHash.
 const sampleSize = 64 << 10
 
 func (flags *bulkFlags) addJobFlag(command *cobra.Command) {
 	command.Flags().StringVar(&flags.jobName, "job", "", "a new `NAME` makes this a new job; otherwise the same command continues the earlier one")
 }
 
-// describeSource returns the source of a bulk.Job with the input at path. It is empty for a pipe or a missing file.
-func describeSource(path string) (string, error) {
+// describeSource returns the source of a bulk.Job with the input at path. It is zero for a pipe or a missing file.
+func describeSource(path string) (bulk.Source, error) {
 	if isDirectory(path) {
 		id, err := archive.ReadID(path)
-		return "archive " + id, err
+		return bulk.NewSource("archive "+id, ""), err
 	}
 	return describeFile(path), nil
 }
 
-// describeFile is describeSource for a path that is no archive. It is equal for every copy of a file, and reads so little
-// that the job still starts at once.
-func describeFile(path string) string {
-	info, err := os.Stat(path)
-	if path == "-" {
-		info, err = os.Stdin.Stat()
-	}
-	if err != nil || !info.Mode().IsRegular() {
-		return ""
-	}
+// describeFile is describeSource for a path that is no archive. It reads so little that the job still starts at once.
+func describeFile(path string) bulk.Source {
 	file := os.Stdin
 	if path != "-" {
+		// Opening a named pipe would block, and closing it would end its writer.
+		info, err := os.Stat(path)
+		if err != nil || !info.Mode().IsRegular() {
+			return bulk.Source{}
+		}
 		if file, err = os.Open(path); err != nil {
-			return ""
+			return bulk.Source{}
 		}
 		defer func() { _ = file.Close() }() // It was only read.
 	}
+	var status unix.Stat_t
+	if unix.Fstat(int(file.Fd()), &status) != nil || status.Mode&unix.S_IFMT != unix.S_IFREG {
+		return bulk.Source{}
+	}
 	digest := xxhash.New()
-	for _, offset := range []int64{0, max(0, info.Size()-sampleSize)} {
+	for _, offset := range []int64{0, max(0, status.Size-sampleSize)} {
 		_, _ = io.Copy(digest, io.NewSectionReader(file, offset, sampleSize)) // The reading of the input reports an error.
 	}
-	return fmt.Sprintf("%d bytes with the sample %016x", info.Size(), digest.Sum64())
+	// The sample of a small file is its whole content. No program can modify a larger one and keep its ctime.
+	var instance string
+	if status.Size > 2*sampleSize {
+		instance = fmt.Sprint(status.Ino, status.Ctim, status.Mtim)
+	}
+	return bulk.NewSource(fmt.Sprint(status.Size, digest.Sum64()), instance)
 }
 
 // mayRepetitionSucceed reports that the input may be valid, although err has ended its reading, as a full --temp-dir does.

@@ -55,6 +55,8 @@ type OpenRunsResponse struct {
 	Runs []OpenRun `json:"runs"`
 	// FinishedJobs has the token's runs with a job that some listed shard has finished or aborted. Those are not in Runs.
 	FinishedJobs []OpenRun `json:"finished_jobs,omitempty"`
+	// SharedJobs has the jobs of other tokens with shared prefixes, unless they are in Runs.
+	SharedJobs []OpenRun `json:"shared_jobs,omitempty"`
 	// RecordsJobs means that the cluster accepts the parameter "job", which needs wire.SafetyFormat.
 	RecordsJobs bool `json:"records_jobs,omitempty"`
 }
@@ -68,6 +70,8 @@ type OpenRun struct {
 	IsOwn      bool `json:"is_own"`
 	ShardCount int  `json:"shard_count"`
 	RunCounts
+	// IsFinished means that some listed shard has finished or aborted the run, and has kept its job.
+	IsFinished bool `json:"is_finished,omitempty"`
 	// Refusal, unless empty, says why one of those shards accepts none of its keys.
 	Refusal string `json:"refusal,omitempty"`
 	// Job is the longest of the shards, and JobShardCount the number of shards that have all of it.
@@ -75,7 +79,7 @@ type OpenRun struct {
 	JobShardCount int    `json:"job_shard_count,omitempty"`
 	// Fence is the least one that all of those shards accept.
 	Fence uint32 `json:"fence,omitempty"`
-	// OverlappingRuns names earlier runs of the same token that have stored keys since the start of this job. ID
+	// OverlappingRuns names earlier runs with shared prefixes that have stored keys since the start of this job. ID
 	// stands for several that are not named.
 	OverlappingRuns []string `json:"overlapping_runs,omitempty"`
 }

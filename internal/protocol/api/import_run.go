@@ -39,6 +39,7 @@ type ImportRunResult struct {
 type OpenImport struct {
 	ID         wire.WriteID
 	Token      wire.TokenTag
+	Scope      wire.PrefixList
 	ShardCount int
 	Counts     wire.ImportCounts
 	// Refusal, unless nil, says why one of those shards accepts none of its keys, or may have lost those of a finished run.

@@ -19,7 +19,7 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 	case s.IsRestoring():
 		// The version counter and the keys of every run may still change.
 		return wire.Result{Status: wire.StatusRestoring}
-	case command.Job != "" && !s.imports.ExtendJob(command.ID, command.Job):
+	case command.Job != "" && !s.imports.ExtendJob(command.ID, command.Job, command.Scope):
 		return wire.Result{Status: wire.StatusImportEnded}
 	}
 	switch now := s.Metadata.WriteIDTime; command.Action {
@@ -79,7 +79,7 @@ func (s *State) startImport(command *wire.ImportCommand, token wire.TokenTag) wi
 		return wire.StatusFull
 	}
 	counter, now := s.Metadata.Version, s.Metadata.WriteIDTime
-	run := wire.ImportRun{ID: command.ID, Token: token, StartVersion: counter, IsTransient: command.IsTransient, Job: command.Job}
+	run := wire.ImportRun{ID: command.ID, Token: token, StartVersion: counter, IsTransient: command.IsTransient, Job: command.Job, Scope: command.Scope}
 	for _, id := range command.PreviousIDs {
 		previous, wasOpen := s.endImport(id)
 		switch recorded, _ := s.findResult(scopeWriteID(id, "")); {

@@ -38,6 +38,23 @@ func TestSwapMarksTheLaterJobsOfItsToken(t *testing.T) {
 	}
 }
 
+func TestSwapMarksTheLaterJobsThatShareItsKeys(t *testing.T) {
+	f := newImportFixture(t)
+	openJob := func(token wire.TokenTag, prefixes ...string) wire.WriteID {
+		run := f.newID()
+		f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.ImportCommand{ID: run, Job: "job", Scope: wire.NewPrefixList(prefixes)}, Token: token})
+		return run
+	}
+	storing, wider, narrower, disjoint := openJob(1, "a/", "keys/a/"), openJob(2, ""), openJob(3, "b/", "keys/a/b"), openJob(4, "b/", "keys/b/")
+	f.importKey(wire.StatusApplied, storing, 1)
+	f.transferState()
+	for id, expected := range map[wire.WriteID]wire.WriteID{wider: storing, narrower: storing, disjoint: {}} {
+		if run, _ := f.state.imports.FindRun(id); run.OverlappingRun != expected {
+			t.Errorf("got %+v, expected the overlapping run %x", run, expected)
+		}
+	}
+}
+
 func TestFinishedJobsOfOneTokenDisplaceNoneOfAnother(t *testing.T) {
 	f := newImportFixture(t)
 	finishJob := func(token wire.TokenTag) wire.WriteID {

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -137,11 +138,11 @@ func (t *ImportTable) ListFinishedJobs() (views []wire.ImportView) {
 
 // ExtendJob makes job that of the open run id, if it starts with the current one. It returns false if neither starts with
 // the other, so two processes never record different inputs for one run, and a delayed command has no effect.
-func (t *ImportTable) ExtendJob(id wire.WriteID, job string) bool {
+func (t *ImportTable) ExtendJob(id wire.WriteID, job string, scope wire.PrefixList) bool {
 	isCompatible := true
 	t.updateOpenRun(id, func(run *wire.ImportRun) {
 		if strings.HasPrefix(job, run.Job) {
-			run.Job = job
+			run.Job, run.Scope = job, cmp.Or(run.Scope, scope)
 		}
 		isCompatible = strings.HasPrefix(run.Job, job)
 	})
@@ -156,7 +157,8 @@ func (t *ImportTable) RecordOverlap(id wire.WriteID) {
 		return
 	}
 	for _, later := range runs[index+1:] {
-		if later.Job == "" || later.Token != runs[index].Token || later.OverlappingRun == id || later.OverlappingRun == later.ID {
+		if later.Job == "" || later.OverlappingRun == id || later.OverlappingRun == later.ID ||
+			later.Token != runs[index].Token && !later.Scope.SharesKey(runs[index].Scope) {
 			continue
 		}
 		overlappingID := id

@@ -16,7 +16,7 @@ const (
 	FirstRollingFormat = 7
 
 	// SafetyFormat changes the rules that could lose a write or serve an old value:
-	//   - An import run and a relayout record their job, so that a repeated command continues it.
+	//   - An import run and a relayout record their job, so that a repeated command continues it. The run also has its token's prefixes.
 	//   - A repeated write that stores a small value inline rejects the earlier swaps of its page, also if recent lacked its key.
 	//   - A survivor reports the records of its undecided writes.
 	//   - A successor records whether its predecessor may still answer.

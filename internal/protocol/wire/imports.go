@@ -1,5 +1,10 @@
 package wire
 
+import (
+	"slices"
+	"strings"
+)
+
 //msgp:vartuple ImportCommand ImportRun ImportCounts ImportTable
 
 // ImportAction selects what an ImportCommand does.
@@ -46,6 +51,8 @@ type ImportCommand struct {
 	AttemptDigest uint64
 	// Job, unless empty, extends ImportRun.Job. ImportAbort only compares it.
 	Job string `format:"8"`
+	// Scope becomes ImportRun.Scope with the run's first Job.
+	Scope PrefixList `format:"8"`
 }
 
 // ImportCounts counts stored keys. CreatedCount of them were absent, and OverwrittenCount had another value.
@@ -77,8 +84,36 @@ type ImportRun struct {
 	// Job is a client's record of the command that uses the run. It changes only by appending.
 	Job string `format:"8"`
 	// OverlappingRun, which only a run with a Job has, is the last run that has stored keys since this one started, among
-	// the earlier ones of the same token that are not transient. It is ID once two unfinished ones have.
+	// the earlier ones that are not transient, and have its token or a key of its Scope. It is ID once two unfinished ones have.
 	OverlappingRun WriteID `format:"8"`
+	// Scope, which only a run with a Job has, is the GetImportScope of the token that recorded that.
+	Scope PrefixList `format:"8"`
+}
+
+// maxImportScopeSize limits ImportRun.Scope, because a shard keeps hundreds of runs.
+const maxImportScopeSize = 256
+
+// GetImportScope returns prefixes that cover every key of the token. They are its own, unless those must be shortened.
+func (token *Token) GetImportScope() PrefixList {
+	for maxSize := maxImportScopeSize; ; maxSize /= 2 {
+		prefixes := token.GetPrefixes()
+		for index, prefix := range prefixes {
+			prefixes[index] = prefix[:min(len(prefix), maxSize)]
+		}
+		if scope := NewPrefixList(slices.Compact(prefixes)); len(scope) <= maxImportScopeSize {
+			return scope
+		}
+	}
+}
+
+// SharesKey reports whether some key starts with a prefix of each list.
+func (list PrefixList) SharesKey(other PrefixList) bool {
+	otherPrefixes := other.GetPrefixes()
+	return slices.ContainsFunc(list.GetPrefixes(), func(prefix string) bool {
+		return slices.ContainsFunc(otherPrefixes, func(otherPrefix string) bool {
+			return strings.HasPrefix(prefix, otherPrefix) || strings.HasPrefix(otherPrefix, prefix)
+		})
+	})
 }
 
 // ImportTable is the part of index.ImportTable that has a bounded size.

@@ -333,11 +333,11 @@ func (z *HolderState) Msgsize() (s int) {
 	return
 }
 
-// marshal8Fields omits any later fields
-func (z *ImportCommand) marshal8Fields(b []byte) (o []byte, err error) {
+// marshal9Fields omits any later fields
+func (z *ImportCommand) marshal9Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint32(o, uint32(z.Fence))
@@ -349,6 +349,7 @@ func (z *ImportCommand) marshal8Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.MaxVersion))
 	o = msgp.AppendUint64(o, z.AttemptDigest)
 	o = msgp.AppendString(o, z.Job)
+	o = msgp.AppendString(o, string(z.Scope))
 	return
 }
 
@@ -373,8 +374,8 @@ func (z *ImportCommand) marshal7Fields(b []byte) (o []byte, err error) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportCommand) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
-	case !isZero(z.Job):
-		return z.marshal8Fields(b)
+	case !isZero(z.Job), !isZero(z.Scope):
+		return z.marshal9Fields(b)
 	default:
 		return z.marshal7Fields(b)
 	}
@@ -383,6 +384,7 @@ func (z *ImportCommand) MarshalMsg(b []byte) ([]byte, error) {
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.Job)
+	setZero(&z.Scope)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -479,6 +481,18 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 string
+			zb0006, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Scope")
+				return
+			}
+			z.Scope = PrefixList(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -493,15 +507,15 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportCommand) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Job)
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Job) + msgp.StringPrefixSize + len(string(z.Scope))
 	return
 }
 
-// marshal10Fields omits any later fields
-func (z *ImportRun) marshal10Fields(b []byte) (o []byte, err error) {
+// marshal11Fields omits any later fields
+func (z *ImportRun) marshal11Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, uint64(z.Token))
 	o = msgp.AppendUint64(o, uint64(z.StartVersion))
@@ -516,6 +530,7 @@ func (z *ImportRun) marshal10Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.MinFence))
 	o = msgp.AppendString(o, z.Job)
 	o = msgp.AppendBytes(o, (z.OverlappingRun)[:])
+	o = msgp.AppendString(o, string(z.Scope))
 	return
 }
 
@@ -542,8 +557,8 @@ func (z *ImportRun) marshal8Fields(b []byte) (o []byte, err error) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportRun) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
-	case !isZero(z.Job), !isZero(z.OverlappingRun):
-		return z.marshal10Fields(b)
+	case !isZero(z.Job), !isZero(z.OverlappingRun), !isZero(z.Scope):
+		return z.marshal11Fields(b)
 	default:
 		return z.marshal8Fields(b)
 	}
@@ -553,6 +568,7 @@ func (z *ImportRun) MarshalMsg(b []byte) ([]byte, error) {
 func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.Job)
 	setZero(&z.OverlappingRun)
+	setZero(&z.Scope)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -690,6 +706,18 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0007 string
+			zb0007, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Scope")
+				return
+			}
+			z.Scope = PrefixList(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -704,7 +732,7 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportRun) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Job) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Job) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(string(z.Scope))
 	return
 }
 

@@ -1,6 +1,7 @@
 package publichandler
 
 import (
+	"crypto/sha256"
 	"maps"
 	"math"
 	"net/http"
@@ -40,6 +41,9 @@ func (handler *Handler) serveRun(request *listener.Request, token wire.Token, qu
 	if command.Job = query.values.Get("job"); len(command.Job) > publicapi.MaxJobSize {
 		query.recordMalformed("job must have at most %d bytes", publicapi.MaxJobSize)
 	}
+	if command.Job != "" {
+		command.Scope = token.GetImportScope()
+	}
 	if command.Fence != 0 {
 		command.Action = wire.ImportResume
 	}
@@ -70,9 +74,10 @@ func (handler *Handler) serveRun(request *listener.Request, token wire.Token, qu
 }
 
 // serveOpenRuns handles GET /v1/shards/runs. Any writer that knows an ID can end its run, so only an administrator
-// without a prefix sees the runs of other tokens.
+// without a prefix sees the IDs of other tokens' runs. Every token also sees the jobs that may change its keys.
 func (handler *Handler) serveOpenRuns(_ *listener.Request, token wire.Token, query *queryParameters) listener.Response {
 	seesAllRuns := token.Roles&wire.RoleAdmin != 0 && token.Prefix == ""
+	scope, tag := token.GetImportScope(), wire.GetTokenTag(token.Hash)
 	return handler.runAdmittedShardRequest(token, query, func(shards []wire.ShardID) (any, error) {
 		status, err := handler.node.GetCachedStatus()
 		if err != nil {
@@ -82,25 +87,43 @@ func (handler *Handler) serveOpenRuns(_ *listener.Request, token wire.Token, que
 			operations.ListOpenImports(shards, done)
 		})
 		document := publicapi.OpenRunsResponse{Runs: []publicapi.OpenRun{}, RecordsJobs: status.Formats.Active >= wire.SafetyFormat}
+		isOwn := map[wire.WriteID]bool{}
+		for _, open := range imports {
+			isOwn[open.ID] = open.Token == tag
+		}
+		formatID := func(id wire.WriteID) string { return formatRunID(id, seesAllRuns || isOwn[id]) }
 		for _, open := range imports {
 			run := publicapi.OpenRun{
-				ID: uuid.UUID(open.ID).String(), StartedAt: open.ID.GetTimestamp().ToTime().UTC(), IsOwn: open.Token == wire.GetTokenTag(token.Hash),
+				ID: formatID(open.ID), StartedAt: open.ID.GetTimestamp().ToTime().UTC(), IsOwn: isOwn[open.ID],
 				ShardCount: open.ShardCount, RunCounts: publicapi.RunCounts(open.Counts), Job: open.Job, JobShardCount: open.JobShardCount, Fence: uint32(open.Fence),
 			}
 			for _, id := range open.OverlappingRuns {
-				run.OverlappingRuns = append(run.OverlappingRuns, uuid.UUID(id).String())
+				run.OverlappingRuns = append(run.OverlappingRuns, formatID(id))
 			}
 			if open.Refusal != nil {
 				run.Refusal = open.Refusal.Error()
 			}
-			if open.IsFinished && run.IsOwn {
+			switch run.IsFinished = open.IsFinished; {
+			case open.IsFinished && run.IsOwn:
 				document.FinishedJobs = append(document.FinishedJobs, run)
-			} else if open.ShardCount > 0 && (run.IsOwn || seesAllRuns) {
+			case open.ShardCount > 0 && (run.IsOwn || seesAllRuns):
 				document.Runs = append(document.Runs, run)
+			case open.Scope.SharesKey(scope):
+				document.SharedJobs = append(document.SharedJobs, run)
 			}
 		}
 		return document, err
 	})
+}
+
+// formatRunID returns id if isRevealed, and otherwise an alias with the same time, from which id cannot be derived.
+func formatRunID(id wire.WriteID, isRevealed bool) string {
+	const timeSize = 6
+	if !isRevealed {
+		hash := sha256.Sum256(id[:])
+		copy(id[timeSize:], hash[:])
+	}
+	return uuid.UUID(id).String()
 }
 
 // runAdmittedShardRequest is runAdmittedScan for a request to each shard in the parameter "shards".

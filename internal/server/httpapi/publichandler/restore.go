@@ -76,9 +76,6 @@ func (handler *Handler) serveUpdateRestoreRun(request *listener.Request, token w
 					record.SourceChangeCount = wire.ChangeCount(sourceChangeCount)
 				}
 				record.AdvancePhase(phase, deletesExtraKeys)
-			case change.generation == record.Generation && record.Phase == wire.RestoreOpening && phase == wire.RestoreEnded && strings.HasSuffix(runID, record.RunID):
-				// The process that ends a run may record its own options, as a prefix of the ID.
-				record.RunID, record.Phase = runID, phase
 			default:
 				return publicapi.ErrPreconditionFailed.WithDetail("the restore in generation %d has ended, or another restore has started or advanced", change.generation)
 			}
