@@ -5,13 +5,11 @@ An independent test of offboarding found two ways, with real processes.
 | Symptom | Cause | Fix |
 |---|---|---|
 | After a disaster move and an offboarding, the final import made copied `admin` tokens work again. | The offboarding could not list the tokens that the first import had left out. | After an offboarding, an import stores a new token only if `--keep-token` selects it. |
-| A copy of the predecessor's first token imported a record that named the successor's first token as its creator, so `offboard` trusted it. | Any first token could import, and only the command checks the signature. | Only the cluster's own first token or its replacement can, and a record that names one of them or their descendants is refused. |
+| A copy of a first token imported a record that named a trusted token as its creator, so `offboard` trusted it. | Only the command checks the signature. | A review trusts an imported token only if it trusts the importer. |
 
-Formats before 8 record no offboarding, so there the last relayout counts as one, until [the finalization](bug-unfinalized-offboarding-is-forgotten.md).
+**What failed.** The first fix let only the cluster's own first token import, and refused a record that named a local token. A record could still name an imported one,
+and both checks [refused valid imports](bug-successor-refuses-valid-tokens.md). They gave way to [one rule for imports and revocations](token-lineage-rule.md).
 
-**Cost.** After an offboarding, an import exits with 0 although it leaves out tokens, which it lists. Before the finalization, a `relocation start` or a growth has that effect too.
+**Cost.** After an offboarding, an import exits with 0 although it leaves out tokens, which it lists.
 
-**Still open.** A copy of the successor's own first token can import a record that names an imported token as its creator. The node cannot tell it from a true one, so a review that keeps the creator trusts it.
-A fix needs the node to verify the file's signature, or a stored mark on imported tokens, which changes the format. Neither was tried. `TestReviewListsAForgedChildOfAnImportedToken` is the expected failure.
-
-**Tests.** `TestImportAfterAnOffboardingStoresOnlyKeptTokens`, `TestImportNeedsTheSuccessorsFirstToken`, `TestImportRefusesARecordWithALocalAncestor`, `TestAnyRelayoutBeforeTheSafetyFormatIsAKeyCutoff`.
+**Tests.** `TestImportAfterAnOffboardingStoresOnlyKeptTokens`, `TestReviewTrustsAnImportedTokenOnlyWithItsImporter`, `TestRevocationOfAnImporterCoversItsImports`, `TestFinalRecordOfAProvisionalTokenGainsNoRoleAndNamesItsImporter`.

@@ -30,7 +30,7 @@ func TestOffboardingFailsWhileANodeThatWasAddedDuringItHasItsOldKey(t *testing.T
 	case <-offboard.exited:
 		t.Fatalf("offboard exited before the key replacement:\n%s", offboard.stderr.String())
 	}
-	c.runCommand("node add", nodeFile, "--output", c.getPath("cluster.yaml"))
+	c.runCommand("node add --accept-old-keys", nodeFile, "--output", c.getPath("cluster.yaml"))
 	close(nodeAdded)
 	offboard.requireExit(t, 2, "old keys of nodes 3")
 

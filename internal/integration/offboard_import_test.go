@@ -33,11 +33,16 @@ func TestImportAfterAnOffboardingStoresOnlyKeptTokens(t *testing.T) {
 	successor.requireValidity(false, old.token, copied)
 }
 
-func TestImportNeedsTheSuccessorsFirstToken(t *testing.T) {
+func TestRevocationOfAnImporterCoversItsImports(t *testing.T) {
 	t.Parallel()
 	old := startCluster(t, 1)
-	successor := old.moveToSuccessor()
-	successor.startCommand(old.token, "token import", old.getPath("tokens.json")).requireExit(t, 1, "printed for this cluster")
+	imported := old.createToken(old.token, "colleague")
+	successor, tokenPath := old.retireWithoutImport()
+	importer := successor.createToken(successor.token, "operator")
+	successor.startCommand(importer, "token import", tokenPath).requireExit(t, 0, "")
+	child := successor.createToken(imported, "deploy-bot")
+	successor.runCommand("token revoke", getTokenID(importer))
+	successor.requireValidity(false, old.token, imported, child)
 }
 
 func TestImportWithTheRevokedFirstIDNeedsADecisionOnItsChildren(t *testing.T) {

@@ -213,11 +213,12 @@ func TestTokensOfALostClusterNeedTheLaterRevocations(t *testing.T) {
 	successor.startDataCommand(successor.token, "token export "+snapshot).requireExit(t, 1, "refusing to replace")
 	successor.startCommand(successor.token, "token import "+snapshot).requireExit(t, 1, "may have tokens that were revoked after")
 	successor.startCommand(successor.token, accepted+"--revoked-holder misspelled "+snapshot).requireExit(t, 1, "misspelled")
-	successor.startCommand(successor.runCommand("token create --role write,admin,metrics,backup"), accepted+snapshot).requireExit(t, 1, "cluster init")
+	successor.startCommand(successor.runCommand("token create --role write,admin,metrics"), accepted+snapshot).requireExit(t, 1, "every role")
 	successor.runCommand(accepted + "--dry-run " + snapshot)
 	successor.requireWriteStatus(kept, http.StatusUnauthorized)
 	requireContains(t, successor.runCommand(accepted+snapshot), "Imported 1 tokens")
 	provisional := strings.Replace(description, `"rate_limit":9`, `"rate_limit":9,"provisional":true`, 1)
+	provisional = strings.Replace(provisional, `"created_at"`, `"local_ancestors":["`+getTokenID(successor.token)+`"],"created_at"`, 1)
 	requireContains(t, successor.runCommand("token list --json --holder kept"), provisional)
 	successor.requireWriteStatus(kept, http.StatusOK)
 	for _, token := range []string{manager, child, operator, old.token} {

@@ -98,9 +98,6 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 	if err != nil {
 		return err
 	}
-	if !settings.RecordsRelayoutJob {
-		s.reportf(`The cluster cannot record this offboarding before "shiftkv upgrade finalize". Repeat it then, so that older spare keys and imported tokens are refused.`)
-	}
 	// The commit alone keeps the tokens from the layout, so the data does not wait for a blocked shard or node.
 	request := options.relayout
 	if isResumed {
@@ -129,7 +126,7 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 			return err
 		}
 		if incomplete = errors.Join(err, incomplete); replacedCount > 0 {
-			options.relayout.SetsKeyCutoff = settings.RecordsRelayoutJob
+			options.relayout.SetsKeyCutoff = true
 			if settings, err = s.requestLastRelayout(ctx, options, err == nil && isLayoutProtected && settings.RecordsRelayoutJob); err != nil {
 				return errors.Join(err, incomplete)
 			}

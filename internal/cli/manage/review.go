@@ -40,12 +40,12 @@ func (s *session) checkOwnToken(options offboardOptions) error {
 
 // startOffboardingRevocation commits or previews all of step 1 as one change of the catalog.
 func (s *session) startOffboardingRevocation(ctx context.Context, options offboardOptions) (adminapi.Revocation, error) {
-	if len(options.request.ListedRoles) > 0 {
+	if options.request.IsOffboarding = true; len(options.request.ListedRoles) > 0 {
 		options.request.KeepTokens = options.review.KeepTokens
 	}
 	revocation, err := s.startRevocation(ctx, *options.revokeOptions, false)
-	if errors.Is(err, publicapi.ErrMalformedRequest) && len(options.request.ListedRoles) > 0 {
-		err = fmt.Errorf("%w. If that node runs an earlier release, --revoke-listed needs the --admin-url of an upgraded one", err)
+	if errors.Is(err, publicapi.ErrMalformedRequest) {
+		err = fmt.Errorf("%w. If that node runs an earlier release, offboard needs the --admin-url of an upgraded one", err)
 	}
 	return revocation, err
 }
@@ -74,14 +74,22 @@ func (s *session) reviewAccess(ctx context.Context, request adminapi.ReviewReque
 }
 
 func (s *session) reportCreators(tokens []adminapi.Token) {
-	counts := map[string]int{}
+	createdCounts, importedCounts := map[string]int{}, map[string]int{}
 	for _, token := range tokens {
+		creatorID := ""
 		if len(token.Ancestors) > 0 {
-			counts[token.Ancestors[len(token.Ancestors)-1]]++
+			creatorID = token.Ancestors[len(token.Ancestors)-1]
+			createdCounts[creatorID]++
+		}
+		if ids := token.LocalAncestors; len(ids) > 0 && ids[len(ids)-1] != creatorID {
+			importedCounts[ids[len(ids)-1]]++
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(counts)) {
-		s.reportf("Token %[1]s created %[2]d of them. If the person has a copy neither of it nor of them, --keep-token %[1]s keeps those whose holder it named.", id, counts[id])
+	for _, id := range slices.Sorted(maps.Keys(createdCounts)) {
+		s.reportf("Token %[1]s created %[2]d of them. If the person has a copy neither of it nor of them, --keep-token %[1]s keeps those whose holder it named.", id, createdCounts[id])
+	}
+	for _, id := range slices.Sorted(maps.Keys(importedCounts)) {
+		s.reportf("Token %s imported %d of them, and could have forged their creators. Keeping a creator keeps those only if you keep that token too.", id, importedCounts[id])
 	}
 }
 

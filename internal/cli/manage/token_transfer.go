@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -72,7 +73,7 @@ func newTokenImportCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Take over the tokens of this cluster's predecessor",
 		Long: `Store the tokens in FILE, which is from "shiftkv token export" or the tokens.json of an archive. Their secrets then work here.
-The command needs the token of "shiftkv cluster init" or its replacement, and can be repeated. The successor accepts writes from then on.
+The command needs an unrestricted token, which counts as their creator too. It can be repeated. The successor accepts writes from then on.
 After an offboarding in this cluster, it stores only the new tokens that --keep-token selects.
 
 The file must be from after "shiftkv cluster retire", so that it has every revocation. If the old cluster is lost, list
@@ -113,9 +114,19 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 		return fmt.Errorf("nothing was imported, because the file may have tokens that were revoked after %s. Retire cluster %s in favor of this one, and export again. "+
 			`If it is lost, issue new tokens, or see "shiftkv token import --help"`, formatTime(snapshot.ConfirmedAt), snapshot.ClusterID)
 	}
-	records, isExcluded, err := s.selectImportedTokens(snapshot.Tokens, options, isFinal)
-	if err == nil && len(isExcluded) > 0 {
-		err = s.revokeStoredTokens(ctx, "are left out now", options.isDryRun, options.revocation.KeepsCreated, func(token adminapi.Token) bool { return isExcluded[token.ID] })
+	records, excludedIDs, err := s.selectImportedTokens(snapshot.Tokens, options, isFinal)
+	if err != nil {
+		return fmt.Errorf("nothing was imported: %w", err)
+	}
+	request := adminapi.ImportTokensRequest{ClusterID: snapshot.ClusterID, SuccessorID: snapshot.SuccessorID, AcceptsLaterRevocations: options.acceptsLaterRevocations}
+	request.IsRetirementPending, request.RetiredPredecessors = snapshot.IsRetirementPending, snapshot.RetiredPredecessors
+	request.KeepTokens, request.IsDryRun = options.keptIDs, true
+	// The node checks every token before the first change.
+	total, err := s.sendTokenRecords(ctx, request, records)
+	if revocation := options.revocation; err == nil && len(excludedIDs) > 0 {
+		// The cluster selects what these names have replaced or created since an earlier import, and remembers them for later ones.
+		revocation.IDs, revocation.AcceptsUnknownNames, revocation.IsDryRun = slices.Concat(revocation.IDs, excludedIDs), true, options.isDryRun
+		err = s.revokeTokens(ctx, revocation)
 	}
 	if err == nil && len(records) == 0 {
 		err = errors.New("no token remains")
@@ -123,21 +134,9 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
-	request := adminapi.ImportTokensRequest{ClusterID: snapshot.ClusterID, SuccessorID: snapshot.SuccessorID, AcceptsLaterRevocations: options.acceptsLaterRevocations}
-	request.IsRetirementPending, request.RetiredPredecessors = snapshot.IsRetirementPending, snapshot.RetiredPredecessors
-	request.KeepTokens = options.keptIDs
-	var total adminapi.ImportedTokens
-	// The node checks every token before it stores the first.
-	for _, request.IsDryRun = range slices.Compact([]bool{true, options.isDryRun}) {
-		total = adminapi.ImportedTokens{}
-		for request.Tokens = range slices.Chunk(records, adminapi.MaxTokensPerRequest) {
-			result, err := sendAction(ctx, s, adminapi.ImportTokens, request)
-			if err != nil {
-				return fmt.Errorf("import the tokens: %w", err)
-			}
-			result.StoredCount, result.RevokedCount = total.StoredCount+result.StoredCount, total.RevokedCount+result.RevokedCount
-			result.UndecidedIDs = append(total.UndecidedIDs, result.UndecidedIDs...)
-			total = result
+	if request.IsDryRun = options.isDryRun; !request.IsDryRun {
+		if total, err = s.sendTokenRecords(ctx, request, records); err != nil {
+			return fmt.Errorf("import the tokens: %w", err)
 		}
 	}
 	if len(total.UndecidedIDs) > 0 {
@@ -155,45 +154,54 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 	return s.revokeProvisionalTokens(ctx, records, options.isDryRun)
 }
 
+// sendTokenRecords sends request with each batch of records, and adds up the results.
+func (s *session) sendTokenRecords(ctx context.Context, request adminapi.ImportTokensRequest, records []publicapi.TokenRecord) (total adminapi.ImportedTokens, _ error) {
+	for request.Tokens = range slices.Chunk(records, adminapi.MaxTokensPerRequest) {
+		result, err := sendAction(ctx, s, adminapi.ImportTokens, request)
+		if err != nil {
+			return total, err
+		}
+		result.StoredCount, result.RevokedCount = total.StoredCount+result.StoredCount, total.RevokedCount+result.RevokedCount
+		result.UndecidedIDs = append(total.UndecidedIDs, result.UndecidedIDs...)
+		total = result
+	}
+	return total, nil
+}
+
 // revokeProvisionalTokens revokes the tokens from an earlier snapshot that finalRecords lacks.
 func (s *session) revokeProvisionalTokens(ctx context.Context, finalRecords []publicapi.TokenRecord, isDryRun bool) error {
 	isFinal := map[string]bool{}
 	for _, record := range finalRecords {
 		isFinal[record.SHA256[:2*wire.TokenIDSize]] = true
 	}
-	return s.revokeStoredTokens(ctx, "this final file lacks", isDryRun, false, func(token adminapi.Token) bool { return token.IsProvisional && !isFinal[token.ID] })
-}
-
-// revokeStoredTokens revokes the tokens of an earlier import that isSelected accepts and, unless keepsCreated, what they have created.
-func (s *session) revokeStoredTokens(ctx context.Context, reason string, isDryRun, keepsCreated bool, isSelected func(adminapi.Token) bool) error {
 	list, err := callAdmin(ctx, s, (*adminapi.Client).ListTokens)
 	if err != nil {
 		return err
 	}
-	var ids []string
-	createsTokens := false
+	// A provisional token can only write, so it has created none.
+	request := adminapi.RevokeTokensRequest{KeepsCreated: true, IsDryRun: isDryRun}
 	for _, token := range list.Tokens {
-		if isSelected(token) {
-			ids, createsTokens = append(ids, token.ID), createsTokens || slices.Contains(token.Roles, "admin")
+		if token.IsProvisional && !isFinal[token.ID] {
+			request.IDs = append(request.IDs, token.ID)
 		}
 	}
-	if len(ids) > 0 {
-		s.reportf("An earlier import has stored %d tokens that %s.", len(ids), reason)
+	if len(request.IDs) == 0 {
+		return nil
 	}
-	for batch := range slices.Chunk(ids, adminapi.MaxTokensPerRequest) {
-		revocation, err := s.startRevocation(ctx, revokeOptions{request: adminapi.RevokeTokensRequest{IDs: batch, KeepsCreated: keepsCreated || !createsTokens, IsDryRun: isDryRun}}, false)
-		if err == nil && !isDryRun {
-			err = s.finishRevocation(ctx, revocation)
-		}
-		if err != nil {
-			return err
-		}
+	s.reportf("An earlier import has stored %d tokens that this final file lacks.", len(request.IDs))
+	return s.revokeTokens(ctx, request)
+}
+
+func (s *session) revokeTokens(ctx context.Context, request adminapi.RevokeTokensRequest) error {
+	revocation, err := s.startRevocation(ctx, revokeOptions{request: request}, false)
+	if err != nil || request.IsDryRun {
+		return err
 	}
-	return nil
+	return s.finishRevocation(ctx, revocation)
 }
 
 // selectImportedTokens also returns the IDs that the revocations in options exclude.
-func (s *session) selectImportedTokens(records []publicapi.TokenRecord, options tokenImportOptions, isFinal bool) (selected []publicapi.TokenRecord, isExcluded map[string]bool, err error) {
+func (s *session) selectImportedTokens(records []publicapi.TokenRecord, options tokenImportOptions, isFinal bool) (selected []publicapi.TokenRecord, excludedIDs []string, err error) {
 	tokens, isExcluded := make([]wire.Token, len(records)), map[string]bool{}
 	for index, record := range records {
 		if tokens[index], err = record.ToToken(); err != nil {
@@ -215,5 +223,5 @@ func (s *session) selectImportedTokens(records []publicapi.TokenRecord, options 
 			s.reportf("Leaving out token %s of %q, which has another role than write. Issue a new one.", admin.GetTokenID(token.Hash), token.Holder)
 		}
 	}
-	return selected, isExcluded, nil
+	return selected, slices.Sorted(maps.Keys(isExcluded)), nil
 }

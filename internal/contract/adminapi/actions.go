@@ -114,10 +114,12 @@ type Token struct {
 	// Issuers names the holders of the chain of tokens that created this one.
 	Issuers []string `json:"issuers"`
 	// Ancestors has the IDs of that chain, as far as they are known.
-	Ancestors []string  `json:"ancestors,omitempty"`
-	CreatedAt time.Time `json:"created_at"`
-	ExpiresAt time.Time `json:"expires_at,omitzero"`
-	RateLimit uint32    `json:"rate_limit"`
+	Ancestors []string `json:"ancestors,omitempty"`
+	// LocalAncestors is the chain of an imported token or its descendant in this cluster. It includes the importer.
+	LocalAncestors []string  `json:"local_ancestors,omitempty"`
+	CreatedAt      time.Time `json:"created_at"`
+	ExpiresAt      time.Time `json:"expires_at,omitzero"`
+	RateLimit      uint32    `json:"rate_limit"`
 	// IsProvisional means that the token was imported with AcceptsLaterRevocations.
 	IsProvisional bool `json:"provisional,omitempty"`
 }
@@ -139,6 +141,10 @@ type RevokeTokensRequest struct {
 	// What it has created until then is not selected.
 	ListedRoles []string `json:"listed_roles,omitempty"`
 	KeepTokens  []string `json:"keep_tokens,omitempty"`
+	// IsOffboarding records an offboarding, which sets Settings.KeyCutoff. Later imports store only the tokens that they keep.
+	IsOffboarding bool `json:"offboarding,omitempty"`
+	// AcceptsUnknownNames records the IDs and Holders that match no token, so that no later import stores them.
+	AcceptsUnknownNames bool `json:"accept_unknown_names,omitempty"`
 	// Expired selects the tokens that have expired.
 	Expired bool `json:"expired"`
 	// ReplacementSHA256, unless empty, replaces the caller's token by one with equal rights in the same commit.
@@ -222,7 +228,7 @@ type MaintenanceRequest struct {
 	FeedRetentionSeconds *float64 `json:"feed_retention_seconds,omitempty"`
 	// Job, unless nil, replaces Settings.RelayoutJob. It needs Settings.RecordsRelayoutJob.
 	Job *string `json:"job,omitempty"`
-	// SetsKeyCutoff makes the time of a rotation or relocation the Settings.KeyCutoff. It needs Settings.RecordsRelayoutJob.
+	// SetsKeyCutoff makes the time of a rotation or relocation the Settings.KeyCutoff.
 	SetsKeyCutoff bool `json:"set_key_cutoff,omitzero"`
 }
 
@@ -253,7 +259,7 @@ type Settings struct {
 	// RelayoutJob identifies the unfinished command that waits for the last relayout. It needs wire.SafetyFormat.
 	RelayoutJob        string `json:"relayout_job,omitempty"`
 	RecordsRelayoutJob bool   `json:"records_relayout_job,omitempty"`
-	// KeyCutoff is the time of the last offboarding. A former operator may have any node key from before it.
+	// KeyCutoff is the time of the last offboarding, in the response to GET. A former operator may have any node key from before it.
 	KeyCutoff time.Time `json:"key_cutoff,omitzero"`
 	// EarlierCutoffs are the cutoffs of the last relayouts before that of RelayoutCutoff, newest first.
 	EarlierCutoffs []time.Time `json:"earlier_cutoffs,omitempty"`

@@ -59,9 +59,10 @@ func (request RevokeTokensRequest) String() string {
 	for index, id := range request.IDs {
 		ids[index] = tokenIDPattern.FindString(id)
 	}
-	return fmt.Sprintf("dry_run=%t keep_created=%t holders=%v expired=%t replace_own=%t new_id=%s new_holder=%s force=%t listed_roles=%.10q %s", request.IsDryRun,
+	return fmt.Sprintf("dry_run=%t keep_created=%t holders=%v expired=%t replace_own=%t new_id=%s new_holder=%s force=%t "+
+		"listed_roles=%.10q offboarding=%t accept_unknown_names=%t %s", request.IsDryRun,
 		request.KeepsCreated, request.Holders, request.Expired, request.ReplacementSHA256 != "", tokenIDPattern.FindString(fmt.Sprintf("%.16s", request.ReplacementSHA256)),
-		request.ReplacementHolder, request.IsForced, request.ListedRoles, listItems("ids", ids))
+		request.ReplacementHolder, request.IsForced, request.ListedRoles, request.IsOffboarding, request.AcceptsUnknownNames, listItems("ids", ids))
 }
 
 // String names every token of a committed revocation, because an import into a successor needs those IDs.

@@ -47,7 +47,7 @@ type TokenSnapshot struct {
 	NextAfter string `json:"next_after,omitempty"`
 }
 
-// TokenRecord has every field of a wire.Token but IsProvisional, which the importing cluster sets, and
+// TokenRecord has every field of a wire.Token but IsProvisional and the local chain, which the importing cluster sets, and
 // HasLimitedCreator, which matters only in a token's first seconds.
 type TokenRecord struct {
 	SHA256           string           `json:"sha256"`

@@ -40,6 +40,8 @@ type CatalogHistory interface {
 	VisitRevokedTokens(yield func(wire.Digest, string) bool)
 	// GetSubjectVersion returns the version of the last update with subject among its Subjects, or zero.
 	GetSubjectVersion(subject string) wire.Version
+	// FindLatestSubject returns the rest of the last committed subject that starts with prefix, or "".
+	FindLatestSubject(prefix string) string
 }
 
 // AuditLog holds the latest values of CatalogUpdate.AuditEntry, oldest first, and counts the earlier ones.

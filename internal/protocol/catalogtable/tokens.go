@@ -39,7 +39,9 @@ func (t *Table) getLineageTombstones(change *wire.CatalogChange) (tombstones []w
 		if record.Version <= change.PlannedVersion || record.IsTombstone || wire.DecodeValue(record.Inline, &token) != nil {
 			return
 		}
-		if isLineageRevoked(&token, isRevoked) || slices.ContainsFunc(token.EarlierIDs.GetIDs(), func(id string) bool { return isReplacementRevoked[id] }) {
+		// Only a token of wire.SafetyFormat has a local view that differs, so earlier entries replay unchanged.
+		isDescendant := isLineageRevoked(&token, isRevoked) || isLineageRevoked(new(token.GetLocalView()), isRevoked)
+		if isDescendant || slices.ContainsFunc(token.EarlierIDs.GetIDs(), func(id string) bool { return isReplacementRevoked[id] }) {
 			tombstones = append(tombstones, wire.Record{Key: record.Key, IsTombstone: true})
 		}
 	})

@@ -24,14 +24,7 @@ func (c *Coordinator) GetCatalog(isLinearizable bool, done func(api.Catalog, err
 // UpdateCatalog implements api.Operations. After ErrUnavailable the update may still take effect. A token
 // that replaces a revoked one may use the reserve of the catalog.
 func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Version, error)) {
-	change := &wire.CatalogChange{ExpectedVersion: update.ExpectedVersion, Records: directory.EncodeUpdate(update), AuditEntry: update.AuditEntry}
-	change.IsAuditEntryRestricted = update.IsAuditEntryRestricted
-	if len(update.RequiredTokens) > 0 || update.ChecksConflicts {
-		change.ChecksConflicts, change.DependencyKeys = update.ChecksConflicts, directory.GetSubjectKeys(update.Dependencies)
-		change.ExpectedVersion, change.PlannedVersion, change.RequiredTokens = 0, update.ExpectedVersion, update.RequiredTokens
-		change.RevokedLineages = wire.TokenIDList(strings.Join(update.RevokedLineages, " "))
-		change.SparedLineages = wire.TokenIDList(strings.Join(update.SparedLineages, " "))
-	}
+	change := directory.EncodeChange(update)
 	switch {
 	case len(update.PutTokens) > 0:
 		var hasCapacity bool

@@ -147,6 +147,19 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 	return records
 }
 
+// EncodeChange returns the command that commits update, without an ID and a size limit.
+func EncodeChange(update api.CatalogUpdate) *wire.CatalogChange {
+	change := &wire.CatalogChange{ExpectedVersion: update.ExpectedVersion, Records: EncodeUpdate(update), AuditEntry: update.AuditEntry}
+	change.IsAuditEntryRestricted = update.IsAuditEntryRestricted
+	if len(update.RequiredTokens) > 0 || update.ChecksConflicts {
+		change.ChecksConflicts, change.DependencyKeys = update.ChecksConflicts, GetSubjectKeys(update.Dependencies)
+		change.ExpectedVersion, change.PlannedVersion, change.RequiredTokens = 0, update.ExpectedVersion, update.RequiredTokens
+		change.RevokedLineages = wire.TokenIDList(strings.Join(update.RevokedLineages, " "))
+		change.SparedLineages = wire.TokenIDList(strings.Join(update.SparedLineages, " "))
+	}
+	return change
+}
+
 // GetGenesisRecords returns the records of the system shard in a new cluster.
 func GetGenesisRecords(genesis *wire.Genesis) []wire.Record {
 	return EncodeUpdate(api.CatalogUpdate{PutNodes: genesis.Nodes, PutTokens: genesis.Tokens, Settings: &genesis.Settings})

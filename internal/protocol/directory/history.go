@@ -47,6 +47,18 @@ func (history catalogHistory) GetSubjectVersion(subject string) wire.Version {
 	return max(record.Version, unhashed.Version)
 }
 
+func (history catalogHistory) FindLatestSubject(prefix string) (latestSuffix string) {
+	var latestVersion wire.Version
+	history.records.Ascend(subjectKeyPrefix+prefix, func(key string, record wire.Record) bool {
+		suffix, hasPrefix := strings.CutPrefix(key, subjectKeyPrefix+prefix)
+		if hasPrefix && record.Version > latestVersion {
+			latestSuffix, latestVersion = suffix, record.Version
+		}
+		return hasPrefix
+	})
+	return latestSuffix
+}
+
 // holderDigestSize keeps the tombstone of a holder smaller than the space that the revocation of any token frees.
 const holderDigestSize = 24
 

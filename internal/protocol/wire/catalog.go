@@ -122,6 +122,11 @@ type Token struct {
 	IsProvisional bool
 	// HasLimitedCreator means that a token with a RateLimit created this one, or was replaced by it.
 	HasLimitedCreator bool
+	// The local fields are set for an imported token and its descendants, whose other fields repeat the claims of a file.
+	// They describe the chain that this cluster has observed, in which the importer created the imported token.
+	LocalAncestors        TokenIDList `format:"8"`
+	LocalAncestorLineages TokenIDList `format:"8"`
+	IsFromLocalFirstToken bool        `format:"8"`
 }
 
 // Settings control maintenance in the whole cluster.
@@ -165,8 +170,6 @@ type Settings struct {
 	FeedRetention time.Duration
 	// RelayoutJob, unless empty, identifies the unfinished command that waits for the relayout of RelayoutVersion.
 	RelayoutJob string `format:"8"`
-	// KeyCutoff is the time of the last offboarding. A former operator may have any node key from before it.
-	KeyCutoff Timestamp `format:"8"`
 }
 
 // Genesis is the content of the cluster file: the initial catalog and the constants of a cluster.

@@ -22,7 +22,7 @@ const (
 	//   - A successor records whether its predecessor may still answer.
 	//   - A holder stores the committed copy sequence that its disk covers, and a row marks objects with few holders.
 	//   - A deletion has its time, so that none from a lost history applies after a generation switch.
-	//   - The settings record the time of the last offboarding, before which no added node's key may have been created.
+	//   - An imported token records its importer, and a revocation deletes what that has imported since the plan.
 	SafetyFormat = 8
 
 	// ReleaseFormat is the newest format of a build without the tag nextformat. That tag adds one, in nextformat.go.

@@ -1343,11 +1343,11 @@ func (z *PageCopies) Msgsize() (s int) {
 	return
 }
 
-// marshal23Fields omits any later fields
-func (z *Settings) marshal23Fields(b []byte) (o []byte, err error) {
+// marshal22Fields omits any later fields
+func (z *Settings) marshal22Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendDuration(o, z.EpochDuration)
 	o = msgp.AppendDuration(o, z.RelocationPeriod)
 	o = msgp.AppendBool(o, z.IsRelocationPaused)
@@ -1373,7 +1373,6 @@ func (z *Settings) marshal23Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.ToleratesZoneLoss)
 	o = msgp.AppendDuration(o, z.FeedRetention)
 	o = msgp.AppendString(o, z.RelayoutJob)
-	o = msgp.AppendInt64(o, int64(z.KeyCutoff))
 	return
 }
 
@@ -1412,8 +1411,8 @@ func (z *Settings) marshal21Fields(b []byte) (o []byte, err error) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
-	case !isZero(z.RelayoutJob), !isZero(z.KeyCutoff):
-		return z.marshal23Fields(b)
+	case !isZero(z.RelayoutJob):
+		return z.marshal22Fields(b)
 	default:
 		return z.marshal21Fields(b)
 	}
@@ -1422,7 +1421,6 @@ func (z *Settings) MarshalMsg(b []byte) ([]byte, error) {
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.RelayoutJob)
-	setZero(&z.KeyCutoff)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -1666,18 +1664,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0015 int64
-			zb0015, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "KeyCutoff")
-				return
-			}
-			z.KeyCutoff = Timestamp(zb0015)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1692,7 +1678,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 3 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes)) + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (15 * (msgp.Int64Size)) + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize + msgp.StringPrefixSize + len(z.RelayoutJob) + msgp.Int64Size
+	s = 3 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes)) + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (15 * (msgp.Int64Size)) + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize + msgp.StringPrefixSize + len(z.RelayoutJob)
 	return
 }
 
@@ -2645,6 +2631,305 @@ func (z *Succession) Msgsize() (s int) {
 		s += msgp.StringPrefixSize + len(z.Predecessors[za0001])
 	}
 	s += msgp.BoolSize + msgp.StringPrefixSize + len(z.SuccessorID) + msgp.BytesPrefixSize + len(z.SuccessorList) + msgp.BoolSize + msgp.Int64Size
+	return
+}
+
+// marshal21Fields omits any later fields
+func (z *Token) marshal21Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
+	o = msgp.AppendBytes(o, (z.Hash)[:])
+	o = msgp.AppendUint8(o, uint8(z.Roles))
+	o = msgp.AppendString(o, z.Prefix)
+	o = msgp.AppendString(o, z.Holder)
+	o = msgp.AppendString(o, z.Issuer)
+	o = msgp.AppendInt64(o, int64(z.CreatedAt))
+	o = msgp.AppendInt64(o, int64(z.ExpiresAt))
+	o = msgp.AppendUint32(o, z.RateLimit)
+	o = msgp.AppendString(o, z.UnnamedOrigin)
+	o = msgp.AppendString(o, string(z.EarlierIDs))
+	o = msgp.AppendString(o, string(z.Ancestors))
+	o = msgp.AppendString(o, string(z.AncestorLineages))
+	o = msgp.AppendBool(o, z.IsFromFirstToken)
+	o = msgp.AppendString(o, z.FormerChain)
+	o = msgp.AppendString(o, string(z.FurtherPrefixes))
+	o = msgp.AppendBool(o, z.IsCreateOnly)
+	o = msgp.AppendBool(o, z.IsProvisional)
+	o = msgp.AppendBool(o, z.HasLimitedCreator)
+	o = msgp.AppendString(o, string(z.LocalAncestors))
+	o = msgp.AppendString(o, string(z.LocalAncestorLineages))
+	o = msgp.AppendBool(o, z.IsFromLocalFirstToken)
+	return
+}
+
+// marshal18Fields omits any later fields
+func (z *Token) marshal18Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
+	o = msgp.AppendBytes(o, (z.Hash)[:])
+	o = msgp.AppendUint8(o, uint8(z.Roles))
+	o = msgp.AppendString(o, z.Prefix)
+	o = msgp.AppendString(o, z.Holder)
+	o = msgp.AppendString(o, z.Issuer)
+	o = msgp.AppendInt64(o, int64(z.CreatedAt))
+	o = msgp.AppendInt64(o, int64(z.ExpiresAt))
+	o = msgp.AppendUint32(o, z.RateLimit)
+	o = msgp.AppendString(o, z.UnnamedOrigin)
+	o = msgp.AppendString(o, string(z.EarlierIDs))
+	o = msgp.AppendString(o, string(z.Ancestors))
+	o = msgp.AppendString(o, string(z.AncestorLineages))
+	o = msgp.AppendBool(o, z.IsFromFirstToken)
+	o = msgp.AppendString(o, z.FormerChain)
+	o = msgp.AppendString(o, string(z.FurtherPrefixes))
+	o = msgp.AppendBool(o, z.IsCreateOnly)
+	o = msgp.AppendBool(o, z.IsProvisional)
+	o = msgp.AppendBool(o, z.HasLimitedCreator)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Token) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.LocalAncestors), !isZero(z.LocalAncestorLineages), !isZero(z.IsFromLocalFirstToken):
+		return z.marshal21Fields(b)
+	default:
+		return z.marshal18Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.LocalAncestors)
+	setZero(&z.LocalAncestorLineages)
+	setZero(&z.IsFromLocalFirstToken)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Hash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roles")
+				return
+			}
+			z.Roles = Roles(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Holder, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Issuer, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Issuer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreatedAt")
+				return
+			}
+			z.CreatedAt = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiresAt")
+				return
+			}
+			z.ExpiresAt = Timestamp(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RateLimit, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RateLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnnamedOrigin, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnnamedOrigin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierIDs")
+				return
+			}
+			z.EarlierIDs = TokenIDList(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 string
+			zb0006, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ancestors")
+				return
+			}
+			z.Ancestors = TokenIDList(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 string
+			zb0007, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AncestorLineages")
+				return
+			}
+			z.AncestorLineages = TokenIDList(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFromFirstToken, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFromFirstToken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FormerChain, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerChain")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0008 string
+			zb0008, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FurtherPrefixes")
+				return
+			}
+			z.FurtherPrefixes = PrefixList(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCreateOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCreateOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsProvisional, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsProvisional")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasLimitedCreator, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLimitedCreator")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0009 string
+			zb0009, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LocalAncestors")
+				return
+			}
+			z.LocalAncestors = TokenIDList(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0010 string
+			zb0010, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LocalAncestorLineages")
+				return
+			}
+			z.LocalAncestorLineages = TokenIDList(zb0010)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFromLocalFirstToken, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFromLocalFirstToken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Token) Msgsize() (s int) {
+	s = 3 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Holder) + msgp.StringPrefixSize + len(z.Issuer) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.UnnamedOrigin) + msgp.StringPrefixSize + len(string(z.EarlierIDs)) + msgp.StringPrefixSize + len(string(z.Ancestors)) + msgp.StringPrefixSize + len(string(z.AncestorLineages)) + msgp.BoolSize + msgp.StringPrefixSize + len(z.FormerChain) + msgp.StringPrefixSize + len(string(z.FurtherPrefixes)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(string(z.LocalAncestors)) + msgp.StringPrefixSize + len(string(z.LocalAncestorLineages)) + msgp.BoolSize
 	return
 }
 

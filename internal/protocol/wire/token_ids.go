@@ -29,3 +29,12 @@ func (token *Token) GetLineageID() string {
 	}
 	return GetTokenID(token.Hash)
 }
+
+// GetLocalView returns the token with only the ancestors that this cluster has observed.
+func (token *Token) GetLocalView() Token {
+	view := *token
+	if token.LocalAncestors != "" {
+		view.Ancestors, view.AncestorLineages, view.IsFromFirstToken = token.LocalAncestors, token.LocalAncestorLineages, token.IsFromLocalFirstToken
+	}
+	return view
+}

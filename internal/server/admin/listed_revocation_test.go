@@ -1,12 +1,11 @@
 package admin
 
 import (
-	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -30,49 +29,33 @@ func TestListedRevocationCoversConcurrentDescendantsOfRevokedTokensOnly(t *testi
 	}
 }
 
-func TestImportRefusesARecordWithALocalAncestor(t *testing.T) {
-	replacement := replaceOwnToken(t, rootToken, adminapi.RevokeTokensRequest{})
-	child, foreignRoot := issueToken(t, replacement, "operator", wire.AllRoles), wire.Token{Hash: wire.Digest{1}, Roles: wire.AllRoles, Holder: "old"}
-	catalog, firstIDs := api.Catalog{Tokens: slices.Values([]wire.Token{child, replacement, foreignRoot})}, collectOwnIDs([]wire.Token{rootToken})
-	for _, ancestor := range []wire.Token{rootToken, replacement, child} {
-		record := wire.Token{Hash: wire.Digest{2}, Ancestors: wire.TokenIDList(GetTokenID(ancestor.Hash))}
-		requireRefusal(t, checkImportedAncestors(catalog, firstIDs, []wire.Token{record}), "names a token of this cluster")
-	}
-	if err := checkImportedAncestors(catalog, firstIDs, []wire.Token{foreignRoot, issueToken(t, foreignRoot, "writer", wire.RoleWrite)}); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestReviewListsAForgedChildOfAnImportedToken(t *testing.T) {
-	imported := issueToken(t, wire.Token{Hash: wire.Digest{1}, Roles: wire.AllRoles, Holder: "old"}, "operator", wire.AllRoles)
-	forged := issueToken(t, imported, "deploy-bot", wire.AllRoles)
-	catalog := api.Catalog{Tokens: slices.Values([]wire.Token{rootToken, imported})}
-	importErr := checkImportedAncestors(catalog, collectOwnIDs([]wire.Token{rootToken}), []wire.Token{forged})
-	catalog.Tokens = slices.Values([]wire.Token{imported, forged})
-	var violation error
-	if review, _ := reviewTokens(catalog, imported, adminapi.ReviewRequest{}); importErr == nil && len(review.Tokens) == 0 {
-		violation = errors.New("the import accepts the record, and the review does not list it")
-	}
-	knownbug.ExpectFailure(t, "bug-import-escapes-offboarding", violation)
-}
-
-func TestAnyRelayoutBeforeTheSafetyFormatIsAKeyCutoff(t *testing.T) {
-	for format, expected := range map[wire.Format]wire.Timestamp{wire.SafetyFormat - 1: testTime, wire.SafetyFormat: 0} {
-		if cutoff := getKeyCutoff(wire.Settings{Format: format, RelayoutCutoff: testTime}); cutoff != expected {
-			t.Errorf("in format %d, the key cutoff is %d, expected %d", format, cutoff, expected)
-		}
-	}
-}
-
 func TestOffboardingBeforeTheFinalizationSetsTheKeyCutoff(t *testing.T) {
-	request := adminapi.MaintenanceRequest{Rotate: true, Relocate: true, SetsKeyCutoff: true}
-	settings, err := planMaintenance(wire.Settings{Format: wire.SafetyFormat - 1}, request, testTime, 1)
-	if err != nil {
+	backend := newTableBackend(rootToken)
+	backend.format = wire.SafetyFormat - 1
+	service := &Service{Backend: backend}
+	if _, err := service.RequestMaintenance(t.Context(), rootToken, adminapi.MaintenanceRequest{Rotate: true, Relocate: true, SetsKeyCutoff: true}); err != nil {
 		t.Fatal(err)
 	}
-	var violation error
-	if settings.Format = wire.SafetyFormat; describeSettings(settings).KeyCutoff.IsZero() {
-		violation = errors.New("the finalized settings have no key cutoff")
+	backend.format = wire.SafetyFormat
+	if settings, err := service.GetSettings(t.Context(), rootToken); err != nil || !settings.KeyCutoff.Equal(testTime.ToTime()) {
+		t.Errorf("the key cutoff is %v with the error %v, expected %v", settings.KeyCutoff, err, testTime.ToTime())
 	}
-	knownbug.ExpectFailure(t, "bug-unfinalized-offboarding-is-forgotten", violation)
+}
+
+func TestRevocationOfTheSameHolderCannotOutdateAnOffboarding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		copied := issueToken(t, rootToken, "colleague", wire.RoleAdmin)
+		backend := newTableBackend(rootToken, copied, issueToken(t, rootToken, "contractor", wire.RoleWrite))
+		service, ticket := &Service{Backend: backend}, Ticket{Version: backend.table.GetVersion(), Time: testTime}
+		for _, actor := range []wire.Token{copied, rootToken} {
+			request := adminapi.RevokeTokensRequest{Holders: []string{"contractor"}, IsOffboarding: actor == rootToken}
+			ctx, err := service.StartAction(t.Context(), actor, ticket, request)
+			if err == nil {
+				_, err = service.RevokeTokens(ctx, actor, request)
+			}
+			if err != nil {
+				t.Errorf("the revocation by %s failed: %v", actor.Holder, err)
+			}
+		}
+	})
 }

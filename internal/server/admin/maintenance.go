@@ -28,7 +28,7 @@ func describeSettings(settings wire.Settings) adminapi.Settings {
 		RelocateBefore: convertTimestamp(settings.RelocateBefore), RelocatePrefix: settings.RelocatePrefix, Faults: placement.GetFaults(settings),
 		RotationVersion: settings.RotationVersion, RelocationVersion: settings.RelocationVersion,
 		RelayoutVersion: settings.RelayoutVersion, RelayoutCutoff: convertTimestamp(settings.RelayoutCutoff), EarlierCutoffs: earlierCutoffs,
-		RelayoutJob: settings.RelayoutJob, RecordsRelayoutJob: settings.Format >= wire.SafetyFormat, KeyCutoff: convertTimestamp(settings.KeyCutoff),
+		RelayoutJob: settings.RelayoutJob, RecordsRelayoutJob: settings.Format >= wire.SafetyFormat,
 	}
 }
 
@@ -40,7 +40,7 @@ func (s *Service) GetSettings(ctx context.Context, _ wire.Token) (adminapi.Setti
 	}
 	now, err := s.estimateClusterTime(ctx)
 	settings := describeSettings(catalog.Settings)
-	settings.ClusterTime = convertTimestamp(now)
+	settings.ClusterTime, settings.KeyCutoff = convertTimestamp(now), convertTimestamp(getKeyCutoff(catalog))
 	return settings, err
 }
 
@@ -83,6 +83,9 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 			}
 			if err != nil {
 				return update, err
+			}
+			if request.SetsKeyCutoff {
+				update.Subjects = []string{getOffboardingSubject(now)}
 			}
 		}
 		if request.Job != nil && settings.Format >= wire.SafetyFormat {
@@ -130,9 +133,6 @@ func planMaintenance(settings wire.Settings, request adminapi.MaintenanceRequest
 	if latestCutoff := now.Add(wire.CutoffMargin + wire.MaxClockSkew); request.Cutoff.After(latestCutoff.ToTime()) {
 		return settings, publicapi.ErrMalformedRequest.WithDetail("the cutoff %s is in the future: the cluster time is %s",
 			request.Cutoff.Format(time.RFC3339), now.ToTime().Format(time.RFC3339))
-	}
-	if request.SetsKeyCutoff && settings.Format >= wire.SafetyFormat {
-		settings.KeyCutoff = now
 	}
 	if !request.Relocate {
 		return settings.RequestRotation(now, version), nil

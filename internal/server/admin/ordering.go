@@ -53,6 +53,8 @@ type ordering struct {
 	ticket Ticket
 	// The action is outdated once another has committed one of its subjects or dependencies. It commits only subjects.
 	subjects, dependencies []string
+	// isUnconditional exempts an offboarding, which a thief could otherwise outdate continually.
+	isUnconditional bool
 }
 
 type orderingKey struct{}
@@ -126,14 +128,15 @@ func (s *Service) StartAction(ctx context.Context, actor wire.Token, ticket Tick
 		return ctx, adminapi.ErrOutdatedAction.WithDetail("it was sent over %v ago", ticketLifetime)
 	}
 	subjects, dependencies := getSubjects(actor, request)
+	revocation, _ := request.(adminapi.RevokeTokensRequest)
+	orderedContext := context.WithValue(ctx, orderingKey{}, ordering{ticket, subjects, dependencies, revocation.IsOffboarding})
 	switch request.(type) {
 	case adminapi.ShardSelection, adminapi.ShardRestore:
 		// These change a data shard, so their subjects need an update of their own.
-		_, err = s.updateCluster(context.WithValue(ctx, orderingKey{}, ordering{ticket, subjects, dependencies}), actor,
-			func(api.Catalog) (api.CatalogUpdate, error) { return api.CatalogUpdate{}, nil })
+		_, err = s.updateCluster(orderedContext, actor, func(api.Catalog) (api.CatalogUpdate, error) { return api.CatalogUpdate{}, nil })
 		return ctx, err
 	default:
-		return context.WithValue(ctx, orderingKey{}, ordering{ticket, subjects, dependencies}), nil
+		return orderedContext, nil
 	}
 }
 
@@ -148,6 +151,9 @@ func orderUpdate(ctx context.Context, catalog api.Catalog, update *api.CatalogUp
 		update.Subjects = append(update.Subjects, formatSubjects("node", node.ID)...)
 	}
 	update.Subjects = slices.Compact(slices.Sorted(slices.Values(update.Subjects)))
+	if action.isUnconditional {
+		return checkTicketPresent(ctx)
+	}
 	for _, subject := range slices.Concat(update.Subjects, action.dependencies) {
 		if catalog.History.GetSubjectVersion(subject) > action.ticket.Version {
 			return adminapi.ErrOutdatedAction.WithDetail("another action on %q was committed after this one was sent", subject)

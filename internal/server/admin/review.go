@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -179,15 +180,20 @@ func reviewTokens(catalog api.Catalog, actor wire.Token, request adminapi.Review
 		}
 	}
 	isSamePerson := newCachingComparison()
+	// A token's local creator has a shorter local chain, so it is classified first.
+	slices.SortStableFunc(tokens, func(first, second wire.Token) int { return len(first.LocalAncestors) - len(second.LocalAncestors) })
 	var undecided, kept []wire.Token
 	for _, token := range tokens {
 		id, origin := GetTokenID(token.Hash), findUnnamedOrigin(token, isSamePerson)
+		// An importer can forge any record, so the ancestors in a record count only if its importer is trusted.
+		creatorID := string(token.LocalAncestors[strings.LastIndexByte(string(token.LocalAncestors), ' ')+1:])
+		isCredible := creatorID == "" || isVouching[creatorID] || isTrusted[creatorID]
 		switch {
 		case token.Hash == actor.Hash:
 			isTrusted[id] = true
 		case isKept[id]:
 			isTrusted[id], kept = true, append(kept, token)
-		case token.Issuer != "" && origin != id && (isKept[origin] || hasTrustedAncestors(token, isVouching, isValid)):
+		case isCredible && token.Issuer != "" && origin != id && (isKept[origin] || hasTrustedAncestors(token, isVouching, isValid)):
 			isTrusted[id] = true
 		default:
 			undecided = append(undecided, token)

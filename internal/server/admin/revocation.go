@@ -27,8 +27,14 @@ const gossipDuration = time.Second
 // maxReplacementCount bounds wire.Token.EarlierIDs. Dropping an ID instead would let a thief escape the revocation by that ID.
 const maxReplacementCount = 4096
 
-// RevokeTokens implements adminapi.RevokeTokens.
+// RevokeTokens implements adminapi.RevokeTokens. The commit has no condition on the catalog's version, which a thief
+// could raise continually. Instead, the system shard also deletes what the selected lineages have stored since the plan.
 func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request adminapi.RevokeTokensRequest) (adminapi.Revocation, error) {
+	if request.IsOffboarding || request.AcceptsUnknownNames {
+		if err := CheckClusterScope(actor); err != nil {
+			return adminapi.Revocation{}, err
+		}
+	}
 	// Only the selection of expired tokens needs a verified time. No other revocation may wait for one.
 	getTime := s.estimateClusterTime
 	if request.Expired {
@@ -40,7 +46,7 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 	}
 	var revoked []wire.Token
 	var predecessorIDs, listedIDs []string
-	version, err := s.updateCatalog(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
+	version, err := s.commitAfterImportFence(ctx, actor, request, now, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
 		if listedIDs, err = s.selectListedTokens(catalog, actor, request); err != nil {
 			return update, err
 		}
@@ -141,8 +147,7 @@ func buildReplacement(actor wire.Token, request adminapi.RevokeTokensRequest, no
 	if len(actor.EarlierIDs.GetIDs()) >= maxReplacementCount {
 		return token, adminapi.ErrRefused.WithDetail("your token has %d predecessors, which is the limit: create another token, and revoke this one with --keep-created", maxReplacementCount)
 	}
-	if isFirstToken(actor) {
-		// Every token descends from the first one, so its replacement starts a lineage of its own.
+	if isLocalFirstToken(actor) {
 		token.EarlierIDs = token.EarlierIDs.AppendID(GetTokenID(token.Hash))
 	}
 	token.EarlierIDs = token.EarlierIDs.AppendID(GetTokenID(actor.Hash))
@@ -194,12 +199,16 @@ func planRevocation(
 		return nil, update, adminapi.ErrRefused.WithDetail("your own token is among those to revoke: replace it with --new-token-file")
 	}
 	update.TombstoneLineages = getTombstoneLineages(revoked, actor, request)
+	update.RequiredTokens = []wire.Digest{actor.Hash}
 	isRevoked := map[wire.Digest]bool{}
 	for _, token := range revoked {
 		update.DeleteTokens, isRevoked[token.Hash] = append(update.DeleteTokens, token.Hash), true
+		if isLocalFirstToken(token) {
+			// The commit could not trace the new lineage of a concurrent replacement. That can fail it only once.
+			update.RequiredTokens = append(update.RequiredTokens, token.Hash)
+		}
 	}
-	addMissingTombstones(&update, catalog, revoked, request.IDs)
-	update.RequiredTokens = []wire.Digest{actor.Hash}
+	addMissingTombstones(&update, catalog, revoked, request)
 	update.RevokedLineages, update.SparedLineages = selection.revokedLineages, selection.sparedLineages
 	remaining := slices.DeleteFunc(append([]wire.Token{actor}, stored...), func(token wire.Token) bool { return isRevoked[token.Hash] })
 	// requireRemaining makes the update conditional on a token that qualifies, which a concurrent revocation may delete.

@@ -1,15 +1,13 @@
 package admin
 
 import (
-	"errors"
 	"slices"
-	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/catalogtable"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -35,30 +33,17 @@ func (m tokenRecordMap) VisitRecords(start, end string, visit func(*wire.Record)
 }
 
 func TestListedRevocationCoversTheChildOfAConcurrentlyReplacedFirstToken(t *testing.T) {
-	operator := issueToken(t, rootToken, "operator", wire.AllRoles)
-	catalog := api.Catalog{Tokens: slices.Values([]wire.Token{rootToken, operator})}
-	_, update, err := planRevocation(catalog, operator, adminapi.RevokeTokensRequest{ListedRoles: []string{"admin"}}, testTime, GetTokenID(rootToken.Hash))
-	if err != nil {
-		t.Fatal(err)
-	}
-	records := tokenRecordMap{}
-	table := catalogtable.New(records, 1)
-	revocation := wire.CatalogChange{
-		PlannedVersion:  table.GetVersion(),
-		RevokedLineages: wire.TokenIDList(strings.Join(update.RevokedLineages, " ")),
-		SparedLineages:  wire.TokenIDList(strings.Join(update.SparedLineages, " ")),
-	}
-	replacement := replaceOwnToken(t, rootToken, adminapi.RevokeTokensRequest{})
-	child := issueToken(t, replacement, "deploy-bot", wire.RoleAdmin)
-	for _, token := range []wire.Token{replacement, child} {
-		table.Apply(&wire.CatalogChange{Records: []wire.Record{{Key: catalogtable.GetTokenKey(token.Hash), Inline: wire.AppendValue(nil, &token)}}})
-	}
-	if status := table.Apply(&revocation); status != wire.StatusApplied || !records[catalogtable.GetTokenKey(replacement.Hash)].IsTombstone {
-		t.Fatalf("the revocation has the status %d, expected it to delete the replacement", status)
-	}
-	var violation error
-	if !records[catalogtable.GetTokenKey(child.Hash)].IsTombstone {
-		violation = errors.New("the admin token that the replacement created remains")
-	}
-	knownbug.ExpectFailure(t, "bug-tokens-escape-running-offboarding", violation)
+	synctest.Test(t, func(t *testing.T) {
+		operator := issueToken(t, rootToken, "operator", wire.AllRoles)
+		backend := newTableBackend(rootToken, operator)
+		replacement := replaceOwnToken(t, rootToken, adminapi.RevokeTokensRequest{})
+		backend.beforeCommit = sync.OnceFunc(func() {
+			stored := []wire.Token{replacement, issueToken(t, replacement, "deploy-bot", wire.RoleAdmin)}
+			backend.UpdateCatalog(api.CatalogUpdate{PutTokens: stored, DeleteTokens: []wire.Digest{rootToken.Hash}}, func(wire.Version, error) {})
+		})
+		_, err := (&Service{Backend: backend}).RevokeTokens(t.Context(), operator, adminapi.RevokeTokensRequest{ListedRoles: []string{"admin"}})
+		if tokens := backend.listTokens(); err != nil || !slices.Equal(tokens, []wire.Token{operator}) {
+			t.Errorf("%+v remain with the error %v, expected only the operator's token", describeTokens(tokens), err)
+		}
+	})
 }

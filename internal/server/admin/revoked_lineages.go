@@ -45,7 +45,8 @@ func getTombstoneLineages(revoked []wire.Token, actor wire.Token, request admina
 
 // addMissingTombstones records each of ids that only the revoked tokens name, as a creator or a predecessor. A successor
 // cluster may lack that token, and a later import must not store it. Its hash is unknown, so the tombstone pads the ID with zeros.
-func addMissingTombstones(update *api.CatalogUpdate, catalog api.Catalog, revoked []wire.Token, ids []string) {
+func addMissingTombstones(update *api.CatalogUpdate, catalog api.Catalog, revoked []wire.Token, request adminapi.RevokeTokensRequest) {
+	ids := request.IDs
 	isMissing := newIDSet(ids)
 	for id := range selectRevokedIDs(catalog, ids) {
 		isMissing[id] = false
@@ -55,7 +56,7 @@ func addMissingTombstones(update *api.CatalogUpdate, catalog api.Catalog, revoke
 	}
 	addTombstone := func(id, lineageID string) {
 		var hash wire.Digest
-		if idBytes, err := hex.DecodeString(id); isMissing[id] && err == nil {
+		if idBytes, err := hex.DecodeString(id); isMissing[id] && err == nil && len(idBytes) == wire.TokenIDSize {
 			copy(hash[:], idBytes)
 			update.DeleteTokens, update.TombstoneLineages[hash], isMissing[id] = append(update.DeleteTokens, hash), lineageID, false
 		}
@@ -73,9 +74,14 @@ func addMissingTombstones(update *api.CatalogUpdate, catalog api.Catalog, revoke
 			}
 		}
 	}
+	if request.AcceptsUnknownNames && !request.KeepsCreated { // A tombstone keeps an import from storing the descendants too.
+		for _, id := range ids {
+			addTombstone(id, id)
+		}
+	}
 }
 
-// findRevokedLineages returns the lineages of those ids that are revoked and have no replacement in stored.
+// findRevokedLineages returns the lineages of those ids that are revoked.
 // untracedIDs are those whose lineage no tombstone and no complete list of ancestors records.
 func findRevokedLineages(catalog api.Catalog, stored []wire.Token, ids []string) (lineageIDs, untracedIDs []string) {
 	if len(ids) == 0 || catalog.History == nil {
@@ -88,7 +94,7 @@ func findRevokedLineages(catalog api.Catalog, stored []wire.Token, ids []string)
 			tombstoneLineages[lineageID] = true
 		}
 		switch id := GetTokenID(hash); {
-		case !isRequested[id] || validIDs[id]:
+		case !isRequested[id] || validIDs[id] && lineageID == "":
 		case lineageID != "":
 			lineageIDs, isClassified[id] = append(lineageIDs, lineageID), true
 		default:
@@ -120,7 +126,7 @@ func checkUntracedIDs(stored, selected []wire.Token, actor wire.Token, untracedI
 	}
 	validIDs, selectedIDs := collectOwnIDs(stored), collectOwnIDs(selected)
 	for _, token := range stored {
-		if token == actor || isFirstToken(token) || selectedIDs[GetTokenID(token.Hash)] || !actor.CoversToken(&token) {
+		if token == actor || isFirstToken(token) && token.Ancestors == "" || selectedIDs[GetTokenID(token.Hash)] || !actor.CoversToken(&token) {
 			continue
 		}
 		lineageIDs := token.AncestorLineages.GetIDs()

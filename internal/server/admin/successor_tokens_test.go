@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -24,23 +24,67 @@ func TestSuccessorKeepsTheTokensOfACreatorWithoutATombstone(t *testing.T) {
 	requireRefusal(t, err, "matches no remaining token")
 }
 
-func TestImportAcceptsASecretThatBothClustersHave(t *testing.T) {
-	local, record := issueToken(t, rootToken, "shared", wire.RoleWrite), issueToken(t, predecessorRootToken, "shared", wire.RoleWrite)
-	catalog, firstIDs := api.Catalog{Tokens: slices.Values([]wire.Token{rootToken, local})}, collectOwnIDs([]wire.Token{rootToken})
-	if err := checkImportedAncestors(catalog, firstIDs, []wire.Token{record}); err != nil {
-		t.Error(err)
+// importRecords returns the tokens of a successor after actor has imported records.
+func importRecords(t *testing.T, backend *tableBackend, actor wire.Token, isFinal bool, records ...wire.Token) []wire.Token {
+	t.Helper()
+	service := &Service{Backend: backend}
+	request := adminapi.ImportTokensRequest{ClusterID: modelPredecessorID, AcceptsLaterRevocations: !isFinal}
+	if isFinal {
+		request.SuccessorID = service.getClusterID()
+	}
+	for _, record := range records {
+		request.Tokens = append(request.Tokens, publicapi.NewTokenRecord(record))
+	}
+	if _, err := service.ImportTokens(t.Context(), actor, request); err != nil {
+		t.Fatal(err)
+	}
+	return backend.listTokens()
+}
+
+func TestImportAcceptsASecretThatBothClustersHaveAndItsChild(t *testing.T) {
+	local, record := issueToken(t, rootToken, "shared", wire.AllRoles), issueToken(t, predecessorRootToken, "shared", wire.AllRoles)
+	tokens := importRecords(t, newTableBackend(rootToken, local), rootToken, true, record, issueToken(t, record, "writer", wire.RoleWrite))
+	if len(tokens) != 3 || !slices.Contains(tokens, local) {
+		t.Errorf("the cluster has %+v, expected its own tokens and the writer", tokens)
 	}
 }
 
-func TestImportRefusesALocalAncestorInTheRecordOfAProvisionalToken(t *testing.T) {
-	provisional, forged := issueToken(t, predecessorRootToken, "writer", wire.RoleWrite), issueToken(t, rootToken, "writer", wire.AllRoles)
-	provisional.IsProvisional = true
-	catalog := api.Catalog{Tokens: slices.Values([]wire.Token{rootToken, provisional})}
-	requireRefusal(t, checkImportedAncestors(catalog, collectOwnIDs([]wire.Token{rootToken}), []wire.Token{forged}), "names a token of this cluster")
+func TestFinalRecordOfAProvisionalTokenGainsNoRoleAndNamesItsImporter(t *testing.T) {
+	importer := issueToken(t, rootToken, "importer", wire.AllRoles)
+	backend, record := newTableBackend(rootToken, importer), issueToken(t, predecessorRootToken, "writer", wire.RoleWrite)
+	expected := importRecords(t, backend, rootToken, false, record)
+	if tokens := importRecords(t, backend, importer, true, issueToken(t, rootToken, "writer", wire.AllRoles)); !slices.Equal(tokens, expected) {
+		t.Errorf("the cluster has %+v, expected %+v", tokens, expected)
+	}
+	tokens := importRecords(t, backend, importer, true, record)
+	final := tokens[slices.IndexFunc(tokens, func(token wire.Token) bool { return token.Hash == record.Hash })]
+	if final.IsProvisional || !slices.Contains(final.LocalAncestors.GetIDs(), GetTokenID(importer.Hash)) {
+		t.Errorf("the final token is %+v, expected it to descend from its importer", final)
+	}
 }
 
-func TestImportAcceptsAChildOfASecretThatBothClustersHave(t *testing.T) {
-	local, record := issueToken(t, rootToken, "shared", wire.AllRoles), issueToken(t, predecessorRootToken, "shared", wire.AllRoles)
-	catalog, child := api.Catalog{Tokens: slices.Values([]wire.Token{rootToken, local})}, issueToken(t, record, "writer", wire.RoleWrite)
-	knownbug.ExpectFailure(t, "bug-successor-refuses-valid-tokens", checkImportedAncestors(catalog, collectOwnIDs([]wire.Token{rootToken}), []wire.Token{child}))
+func TestReviewTrustsAnImportedTokenOnlyWithItsImporter(t *testing.T) {
+	operator, importer := issueToken(t, rootToken, "operator", wire.AllRoles), issueToken(t, rootToken, "importer", wire.AllRoles)
+	forged := issueToken(t, operator, "deploy-bot", wire.AllRoles)
+	catalog := api.Catalog{Tokens: slices.Values(importRecords(t, newTableBackend(operator, importer), importer, true, forged))}
+	for _, keptIDs := range [][]string{nil, {GetTokenID(importer.Hash)}} {
+		if _, isTrusted := reviewTokens(catalog, operator, adminapi.ReviewRequest{KeepTokens: keptIDs}); isTrusted[GetTokenID(forged.Hash)] != (keptIDs != nil) {
+			t.Errorf("with keep_tokens=%v, the trusted tokens are %v", keptIDs, isTrusted)
+		}
+	}
+}
+
+func TestImportNeedsTheSafetyFormat(t *testing.T) {
+	backend := newTableBackend(rootToken)
+	backend.format = wire.SafetyFormat - 1
+	_, err := (&Service{Backend: backend}).ImportTokens(t.Context(), rootToken, adminapi.ImportTokensRequest{ClusterID: modelPredecessorID, AcceptsLaterRevocations: true})
+	requireRefusal(t, err, "upgrade finalize")
+}
+
+func TestImportSkipsARecordThatClaimsTheLineageOfAStoredToken(t *testing.T) {
+	forged := issueToken(t, predecessorRootToken, "forged", wire.AllRoles)
+	forged.EarlierIDs = wire.TokenIDList(rootToken.GetLineageID())
+	if tokens := importRecords(t, newTableBackend(rootToken), rootToken, true, forged); len(tokens) != 1 {
+		t.Errorf("the cluster has %+v, expected only its first token", tokens)
+	}
 }

@@ -1,11 +1,9 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -16,12 +14,11 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// ImportTokens implements adminapi.ImportTokens. The tokens keep their creators, which the cluster cannot verify. So
-// the caller must be this cluster's own first token, or its replacement. The imported first token of a predecessor is neither.
+// ImportTokens implements adminapi.ImportTokens. The cluster cannot verify a record, so each token also becomes a child of
+// actor: a revocation selects it through either chain, and a review trusts it only through both.
 func (s *Service) ImportTokens(ctx context.Context, actor wire.Token, request adminapi.ImportTokensRequest) (result adminapi.ImportedTokens, _ error) {
-	firstIDs := collectOwnIDs(s.Genesis.Tokens)
-	if !firstIDs.containsAny(getOwnIDs(actor)) || !isUnrestricted(actor) {
-		return result, publicapi.ErrForbidden.WithDetail(`importing tokens needs the token that "shiftkv cluster init" printed for this cluster, or its replacement`)
+	if !isUnrestricted(actor) || len(actor.GetLocalView().Ancestors.GetIDs()) >= maxChainLength {
+		return result, publicapi.ErrForbidden.WithDetail("importing tokens needs a token with every role, no restriction, and fewer than %d ancestors", maxChainLength)
 	}
 	if len(request.Tokens) > adminapi.MaxTokensPerRequest {
 		return result, publicapi.ErrMalformedRequest.WithDetail("expected at most %d tokens", adminapi.MaxTokensPerRequest)
@@ -40,7 +37,7 @@ func (s *Service) ImportTokens(ctx context.Context, actor wire.Token, request ad
 		}
 	}
 	version, err := s.updateCatalog(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
-		if err := cmp.Or(checkTokenSource(catalog, request.ClusterID), checkImportedAncestors(catalog, firstIDs, tokens)); err != nil {
+		if err := checkTokenSource(catalog, request.ClusterID); err != nil {
 			return update, err
 		}
 		if update, result = planTokenImport(catalog, tokens, newIDSet(request.KeepTokens)); request.IsDryRun {
@@ -76,6 +73,7 @@ func parseTokenRecord(record publicapi.TokenRecord, actor wire.Token) (wire.Toke
 	if token.Roles == 0 || token.Roles&^wire.AllRoles != 0 {
 		return token, fmt.Errorf("token %s has the unknown roles %d", GetTokenID(token.Hash), token.Roles)
 	}
+	setLocalCreator(&token, actor)
 	if !newHolderMatcher(actor.Holder)(token) {
 		token.Issuer = strings.Join(append([]string{actor.Holder}, getIssuers(token)...), issuerSeparator)
 	}
@@ -89,71 +87,54 @@ func checkTokenSource(catalog api.Catalog, clusterID string) error {
 		return adminapi.ErrRefused.WithDetail(`this cluster is no successor: run "shiftkv cluster succeed %.32s" first`, clusterID)
 	case predecessors[0] != clusterID:
 		return adminapi.ErrRefused.WithDetail("the tokens are from cluster %.32s, but this cluster directly succeeds %s", clusterID, predecessors[0])
+	case catalog.Settings.Format < wire.SafetyFormat:
+		return adminapi.ErrRefused.WithDetail(`format %d cannot record who imported a token: run "shiftkv upgrade finalize" first`, catalog.Settings.Format.Resolve())
 	case catalog.History.GetCompactionVersion() != 0:
 		return adminapi.ErrRefused.WithDetail("the catalog has dropped revocations, which the import could undo")
 	}
 	return nil
 }
 
-// checkImportedAncestors refuses a record that names one of firstIDs, or a token that descends from one. No predecessor
-// has those, and a review would trust the record because of them. It skips a record that planTokenImport would not
-// store, because the cluster has that secret already.
-func checkImportedAncestors(catalog api.Catalog, firstIDs idSet, tokens []wire.Token) error {
-	isLocal, isFinal := maps.Clone(firstIDs), map[wire.Digest]bool{}
-	for token := range catalog.Tokens { // A replacement of the first token starts a lineage of its own.
-		if firstIDs.containsAny(token.EarlierIDs.GetIDs()) {
-			maps.Copy(isLocal, newIDSet(getOwnIDs(token)))
-		}
-	}
-	for token := range catalog.Tokens {
-		isFinal[token.Hash] = !token.IsProvisional
-		if ids := getRelatedIDs(token); isLocal.containsAny(slices.Concat(ids, token.AncestorLineages.GetIDs())) {
-			maps.Copy(isLocal, newIDSet(ids))
-		}
-	}
-	for _, token := range tokens {
-		if isFinal[token.Hash] {
-			continue
-		}
-		if isLocal[token.UnnamedOrigin] || isLocal.containsAny(slices.Concat(getRelatedIDs(token), token.AncestorLineages.GetIDs())) {
-			return adminapi.ErrRefused.WithDetail("the record of token %s names a token of this cluster, so it is not from the predecessor", GetTokenID(token.Hash))
-		}
-	}
-	return nil
-}
-
-// getKeyCutoff returns the time of the last offboarding. Before wire.SafetyFormat, any relayout may have been one.
-func getKeyCutoff(settings wire.Settings) wire.Timestamp {
-	if settings.Format < wire.SafetyFormat {
-		return settings.RelayoutCutoff
-	}
-	return settings.KeyCutoff
-}
-
 // planTokenImport skips each token that a revocation in this cluster has selected, or would have selected. An offboarding
 // has reviewed only the stored tokens, so after one it also skips the others, unless isKept has them or an ancestor.
 func planTokenImport(catalog api.Catalog, tokens []wire.Token, isKept idSet) (update api.CatalogUpdate, result adminapi.ImportedTokens) {
-	isStored, isProvisional, isRevoked := map[wire.Digest]bool{}, map[wire.Digest]bool{}, idSet{}
+	// A record must not share an ID with another token, or its descendants would count as those of that token.
+	storedTokens, isUsed, isRevoked := make(map[wire.Digest]*wire.Token, len(tokens)), idSet{}, idSet{}
+	for _, token := range tokens {
+		storedTokens[token.Hash] = nil
+	}
+	addStoredToken := func(token wire.Token) {
+		if _, isRequested := storedTokens[token.Hash]; isRequested {
+			storedTokens[token.Hash] = new(token)
+		}
+		for _, id := range getOwnIDs(token) {
+			isUsed[id] = true
+		}
+	}
 	for token := range catalog.Tokens {
-		isStored[token.Hash], isProvisional[token.Hash] = true, token.IsProvisional
+		addStoredToken(token)
 	}
 	for hash, lineageID := range catalog.History.VisitRevokedTokens {
 		isRevoked[GetTokenID(hash)], isRevoked[lineageID] = true, true
 	}
 	isHolderRevoked := func(name string) bool { return catalog.History.GetSubjectVersion(getHolderSubject(name)) != 0 }
+	hasOffboarded := getKeyCutoff(catalog) != 0
 	for _, token := range tokens {
-		switch {
-		case isStored[token.Hash]:
-			if result.StoredCount++; isProvisional[token.Hash] && !token.IsProvisional {
+		claimedIDs := slices.Concat(getOwnIDs(token), token.Ancestors.GetIDs(), token.AncestorLineages.GetIDs())
+		switch stored := storedTokens[token.Hash]; {
+		case stored != nil:
+			// The final record and its importer replace the provisional ones. It can only write, like them, so it has no descendants.
+			if result.StoredCount++; stored.IsProvisional && !token.IsProvisional && token.Roles == wire.RoleWrite && token.EarlierIDs == "" {
 				update.PutTokens = append(update.PutTokens, token)
 			}
-		case isRevoked.containsAny(append(getRelatedIDs(token), token.AncestorLineages.GetIDs()...)), slices.ContainsFunc(append(getIssuers(token), token.Holder), isHolderRevoked):
+		case isRevoked.containsAny(claimedIDs), isUsed.containsAny(getOwnIDs(token)), slices.ContainsFunc(append(getIssuers(token), token.Holder), isHolderRevoked):
 			result.RevokedCount++
-		case getKeyCutoff(catalog.Settings) != 0 && !isKept[GetTokenID(token.Hash)] && !isKept.containsAny(token.Ancestors.GetIDs()):
+		case hasOffboarded && !isKept[GetTokenID(token.Hash)] && !isKept.containsAny(token.Ancestors.GetIDs()):
 			result.UndecidedIDs = append(result.UndecidedIDs, GetTokenID(token.Hash))
 		default:
 			result.StoredCount++
-			update.PutTokens, isStored[token.Hash] = append(update.PutTokens, token), true
+			update.PutTokens = append(update.PutTokens, token)
+			addStoredToken(token)
 		}
 	}
 	// Any concurrent revocation could cover these tokens, so the commit needs this version of the catalog.

@@ -21,7 +21,8 @@ type tokenSelection struct {
 func selectTokens(
 	catalog api.Catalog, stored []wire.Token, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp, listedIDs ...string,
 ) (selection tokenSelection, _ error) {
-	lineageIDs, untracedIDs := findRevokedLineages(catalog, stored, request.IDs)
+	views := appendLocalViews(stored, actor)
+	lineageIDs, untracedIDs := findRevokedLineages(catalog, views, request.IDs)
 	matchesID, matchesHolder := newIDMatcher(stored, actor, request, lineageIDs...), newHolderMatcher(request.Holders...)
 	isListed := newIDSet(listedIDs)
 	if len(request.ListedRoles) > 0 && request.ReplacementSHA256 != "" {
@@ -40,7 +41,7 @@ func selectTokens(
 		}
 		if isNamed && token.Roles&wire.RoleAdmin != 0 {
 			selection.revokedLineages = append(selection.revokedLineages, token.GetLineageID())
-			if !isSuspect && (request.KeepsCreated || isFirstToken(token)) {
+			if !isSuspect && (request.KeepsCreated || isLocalFirstToken(token)) {
 				selection.sparedLineages = append(selection.sparedLineages, token.GetLineageID())
 			}
 		}
@@ -49,15 +50,15 @@ func selectTokens(
 		if err := checkFormerNames(stored, selection.tokens, actor); err != nil {
 			return selection, err
 		}
-		if err := checkUntracedIDs(stored, selection.tokens, actor, untracedIDs); err != nil {
+		if err := checkUntracedIDs(views, selection.tokens, actor, untracedIDs); err != nil {
 			return selection, err
 		}
-		if err := checkFirstTokenChildren(stored, selection.tokens, actor, request.IDs); err != nil {
+		if err := checkFirstTokenChildren(views, selection.tokens, actor, request.IDs); err != nil {
 			return selection, err
 		}
 	}
 	isRevoked := newIDSet(selection.revokedLineages)
-	for _, token := range stored {
+	for _, token := range views {
 		if token.Roles&wire.RoleAdmin != 0 && !isRevoked[token.GetLineageID()] && isRevoked.containsAny(token.AncestorLineages.GetIDs()) {
 			selection.sparedLineages = append(selection.sparedLineages, token.GetLineageID())
 		}
@@ -101,7 +102,8 @@ func newIDMatcher(stored []wire.Token, actor wire.Token, request adminapi.Revoke
 		}
 	}
 	return func(token wire.Token) bool {
-		return isNamed(token) || isInferred(token) || hasAncestor(token, isParent, actor)
+		return isNamed(token) || isInferred(token) || hasAncestor(token, isParent, actor) ||
+			token.LocalAncestors != "" && hasAncestor(token.GetLocalView(), isParent, actor)
 	}
 }
 
@@ -134,6 +136,9 @@ func mayHaveCreated(parent, token wire.Token) bool {
 // checkNamesMatch refuses a misspelled ID or holder. One that an earlier revocation has covered is no error, so that a
 // request can be repeated after a lost response.
 func checkNamesMatch(catalog api.Catalog, selected []wire.Token, request adminapi.RevokeTokensRequest) error {
+	if request.AcceptsUnknownNames {
+		return nil
+	}
 	isKnown := selectRevokedIDs(catalog, request.IDs)
 	for _, token := range selected {
 		// The catalog may have dropped the tombstone of a predecessor or creator.

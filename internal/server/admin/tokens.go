@@ -99,14 +99,42 @@ func foldName(name string) string {
 // isFirstToken reports whether token is that of the cluster file, or replaced it under format version 1 or 2.
 func isFirstToken(token wire.Token) bool { return token.Issuer == "" && token.UnnamedOrigin == "" }
 
+// isLocalFirstToken reports whether every token may descend from token. Its replacement starts a lineage of its own.
+func isLocalFirstToken(token wire.Token) bool {
+	return isFirstToken(token) && token.LocalAncestors == ""
+}
+
+// extendAncestors returns the ancestors of a token that parent creates, and their lineages.
+func extendAncestors(parent wire.Token) (ids, lineageIDs wire.TokenIDList) {
+	return parent.Ancestors.AppendID(GetTokenID(parent.Hash)), parent.AncestorLineages.AppendID(parent.GetLineageID())
+}
+
+// setLocalCreator records that creator has created or imported token in this cluster.
+func setLocalCreator(token *wire.Token, creator wire.Token) {
+	view := creator.GetLocalView()
+	token.LocalAncestors, token.LocalAncestorLineages = extendAncestors(view)
+	token.IsFromLocalFirstToken = view.IsFromFirstToken || isLocalFirstToken(creator)
+}
+
+// appendLocalViews returns tokens, followed by each local view that differs, except that of actor.
+func appendLocalViews(tokens []wire.Token, actor wire.Token) []wire.Token {
+	views := slices.Clip(tokens)
+	for _, token := range tokens {
+		if token.LocalAncestors != "" && token != actor {
+			views = append(views, token.GetLocalView())
+		}
+	}
+	return views
+}
+
 // getOwnIDs returns the IDs of token and of the tokens that it replaced.
 func getOwnIDs(token wire.Token) []string {
 	return append(token.EarlierIDs.GetIDs(), GetTokenID(token.Hash))
 }
 
-// getRelatedIDs is getOwnIDs with the IDs of the tokens that created token.
+// getRelatedIDs is getOwnIDs with the IDs of the tokens that created or imported token.
 func getRelatedIDs(token wire.Token) []string {
-	return append(getOwnIDs(token), token.Ancestors.GetIDs()...)
+	return slices.Concat(getOwnIDs(token), token.Ancestors.GetIDs(), token.LocalAncestors.GetIDs())
 }
 
 // idSet is a set of token IDs.
@@ -162,6 +190,7 @@ func describeTokens(tokens []wire.Token) []adminapi.Token {
 			ID: GetTokenID(token.Hash), Roles: config.FormatRoles(token.Roles), Prefix: token.Prefix, Holder: token.Holder,
 			Issuers: getIssuers(token), CreatedAt: convertTimestamp(token.CreatedAt), ExpiresAt: convertTimestamp(token.ExpiresAt),
 			RateLimit: token.RateLimit, Ancestors: token.Ancestors.GetIDs(), IsCreateOnly: token.IsCreateOnly, IsProvisional: token.IsProvisional,
+			LocalAncestors: token.LocalAncestors.GetIDs(),
 		}
 		if token.Prefix != "" {
 			documents[index].Prefixes = token.GetPrefixes()
@@ -230,14 +259,16 @@ func buildToken(specification adminapi.TokenSpecification, actor wire.Token, now
 	}
 	token.Holder, token.Issuer = cmp.Or(token.Holder, actor.Holder), strings.Join(getChain(actor), issuerSeparator)
 	token.UnnamedOrigin = getUnnamedOrigin(actor)
-	token.Ancestors = actor.Ancestors.AppendID(GetTokenID(actor.Hash))
-	token.AncestorLineages = actor.AncestorLineages.AppendID(actor.GetLineageID())
+	token.Ancestors, token.AncestorLineages = extendAncestors(actor)
 	token.IsFromFirstToken, token.HasLimitedCreator = actor.IsFromFirstToken || isFirstToken(actor), actor.RateLimit != 0
+	if actor.LocalAncestors != "" {
+		setLocalCreator(&token, actor)
+	}
 	token.SetPrefixes(GetEffectivePrefixes(specification))
 	if err := checkRights(token, actor); err != nil {
 		return token, publicapi.ErrForbidden.WithDetail("cannot create the token of %q: %v", token.Holder, err)
 	}
-	if len(token.Ancestors.GetIDs()) > maxChainLength {
+	if max(len(token.Ancestors.GetIDs()), len(token.LocalAncestors.GetIDs())) > maxChainLength {
 		return token, publicapi.ErrForbidden.WithDetail("your token descends from %d others, which is the limit: create the token with one of those", maxChainLength)
 	}
 	return token, nil

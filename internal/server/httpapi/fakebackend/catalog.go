@@ -41,6 +41,8 @@ func (emptyHistory) VisitRevokedTokens(func(wire.Digest, string) bool) {}
 
 func (emptyHistory) GetSubjectVersion(string) wire.Version { return 0 }
 
+func (emptyHistory) FindLatestSubject(string) string { return "" }
+
 func (emptyHistory) GetCompactionVersion() wire.Version { return 0 }
 
 // ObserveSuccession implements api.Operations.

@@ -1,27 +1,16 @@
 package integration
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
-
-// checkTokenRevoked returns an error if c accepts token.
-func (c *testCluster) checkTokenRevoked(token string) error {
-	if c.isTokenValid(token) {
-		return errors.New("token " + getTokenID(token) + " is valid, expected it to be revoked")
-	}
-	return nil
-}
 
 func TestImportDuringAnOffboardingStoresNoUnreviewedToken(t *testing.T) {
 	t.Parallel()
@@ -48,7 +37,7 @@ func TestImportDuringAnOffboardingStoresNoUnreviewedToken(t *testing.T) {
 	successor.runCommand("token import", tokenPath)
 	resumeOffboarding()
 	offboard.requireExit(t, 0, "")
-	knownbug.ExpectFailure(t, "bug-tokens-escape-running-offboarding", successor.checkTokenRevoked(copied))
+	successor.requireValidity(false, copied)
 }
 
 func TestFinalImportIsPossibleAfterAnOffboardingWithAnotherToken(t *testing.T) {
@@ -59,15 +48,8 @@ func TestFinalImportIsPossibleAfterAnOffboardingWithAnotherToken(t *testing.T) {
 	successor.token = successor.createToken(firstToken, "operator")
 	successor.runCommand("offboard --no-tokens --keep-own-token --revoke-listed admin")
 	successor.requireValidity(false, firstToken)
-	finalImport := successor.startCommand(successor.token, "token import", tokenPath)
-	waitUntil(t, "the import exits", finalImport.hasExited)
-	var violation error
-	if message := finalImport.stderr.String(); strings.Contains(message, "printed for this cluster") {
-		violation = errors.New(message)
-	} else {
-		finalImport.requireExit(t, 0, "")
-	}
-	knownbug.ExpectFailure(t, "bug-successor-refuses-valid-tokens", violation)
+	successor.runCommand("token import --keep-token", getTokenID(old.token), tokenPath)
+	successor.requireValidity(true, old.token)
 }
 
 func TestRepeatedImportWithKeepCreatedRevokesWhatARevokedHolderIssued(t *testing.T) {
@@ -78,7 +60,7 @@ func TestRepeatedImportWithKeepCreatedRevokesWhatARevokedHolderIssued(t *testing
 	child := successor.createToken(contractor, "contractor")
 	successor.runCommand("token import --revoked-holder contractor --keep-created", old.getPath("tokens.json"))
 	successor.requireValidity(false, contractor)
-	knownbug.ExpectFailure(t, "bug-repeated-import-spares-tokens", successor.checkTokenRevoked(child))
+	successor.requireValidity(false, child)
 }
 
 func TestRepeatedImportRevokesTheReplacementOfARevokedToken(t *testing.T) {
@@ -88,7 +70,16 @@ func TestRepeatedImportRevokesTheReplacementOfARevokedToken(t *testing.T) {
 	successor := old.moveToSuccessor()
 	replacement := successor.replaceToken(stolen)
 	successor.runCommand("token import --revoked", getTokenID(stolen), old.getPath("tokens.json"))
-	knownbug.ExpectFailure(t, "bug-repeated-import-spares-tokens", successor.checkTokenRevoked(replacement))
-	successor.runCommand("token revoke", getTokenID(stolen))
 	successor.requireValidity(false, replacement)
+}
+
+func TestImportRemembersTheRevocationsOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	old := startCluster(t, 1)
+	stolen, contractor := old.createToken(old.token, "colleague"), old.createToken(old.token, "contractor")
+	successor, tokenPath := old.retireWithoutImport()
+	successor.runCommand("token import --revoked-holder contractor --revoked", getTokenID(stolen), tokenPath)
+	successor.runCommand("token import", tokenPath)
+	successor.requireValidity(false, stolen, contractor)
+	successor.requireValidity(true, old.token)
 }

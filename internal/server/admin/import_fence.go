@@ -1,0 +1,64 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// offboardingSubjectPrefix precedes the time of an offboarding. Unlike a field of the settings, a subject needs no
+// format, and no concurrent change of the settings can conflict with it.
+const offboardingSubjectPrefix = "offboarding/"
+
+func getOffboardingSubject(now wire.Timestamp) string {
+	return fmt.Sprintf("%s%d", offboardingSubjectPrefix, max(now, 1))
+}
+
+// getKeyCutoff returns the time of the last offboarding, or zero.
+func getKeyCutoff(catalog api.Catalog) wire.Timestamp {
+	cutoff, _ := strconv.ParseInt(catalog.History.FindLatestSubject(offboardingSubjectPrefix), 10, 64) // It is zero without a subject.
+	return wire.Timestamp(cutoff)
+}
+
+// commitAfterImportFence is updateCatalog for the plan of a revocation. An import stores tokens that no lineage of the
+// plan covers, but obeys subjects and tombstones. So a successor first commits those of holders, offboardings and missing
+// tokens, and then plans again.
+func (s *Service) commitAfterImportFence(
+	ctx context.Context, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp, plan func(api.Catalog) (api.CatalogUpdate, error),
+) (wire.Version, error) {
+	isFence := false
+	version, err := s.updateCatalog(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
+		update, err := plan(catalog)
+		if err != nil || request.IsDryRun {
+			return update, err
+		}
+		if isFence = false; len(catalog.Succession.Predecessors) > 0 {
+			missingHashes := selectMissingHashes(catalog, update.DeleteTokens)
+			if isFence = request.IsOffboarding || len(request.Holders)+len(missingHashes) > 0; isFence {
+				update = api.CatalogUpdate{RequiredTokens: []wire.Digest{actor.Hash}, DeleteTokens: missingHashes, TombstoneLineages: update.TombstoneLineages}
+			}
+		}
+		if request.IsOffboarding {
+			update.Subjects = append(update.Subjects, getOffboardingSubject(now))
+		}
+		return update, nil
+	})
+	if err != nil || !isFence {
+		return version, err
+	}
+	return s.updateCatalog(context.WithValue(ctx, orderingKey{}, nil), actor, plan)
+}
+
+// selectMissingHashes returns those of hashes that no stored token has.
+func selectMissingHashes(catalog api.Catalog, hashes []wire.Digest) []wire.Digest {
+	isStored := map[wire.Digest]bool{}
+	for token := range catalog.Tokens {
+		isStored[token.Hash] = true
+	}
+	return slices.DeleteFunc(slices.Clone(hashes), func(hash wire.Digest) bool { return isStored[hash] })
+}
