@@ -127,6 +127,8 @@ type Token struct {
 	LocalAncestors        TokenIDList `format:"8"`
 	LocalAncestorLineages TokenIDList `format:"8"`
 	IsFromLocalFirstToken bool        `format:"8"`
+	// DelegationID is set for an admin token that a token with a prefix has created. See GetDelegationID.
+	DelegationID string `format:"8"`
 }
 
 // Settings control maintenance in the whole cluster.

@@ -22,6 +22,7 @@ const (
 	//   - A successor records whether its predecessor may still answer.
 	//   - A holder stores the committed copy sequence that its disk covers, and a row marks objects with few holders.
 	//   - A deletion has its time, so that none from a lost history applies after a generation switch.
+	//   - A token records the delegation whose quotas it shares.
 	//   - An imported token records its importer, and a revocation deletes what that has imported since the plan.
 	SafetyFormat = 8
 

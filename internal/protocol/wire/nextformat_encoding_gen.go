@@ -2634,11 +2634,11 @@ func (z *Succession) Msgsize() (s int) {
 	return
 }
 
-// marshal21Fields omits any later fields
-func (z *Token) marshal21Fields(b []byte) (o []byte, err error) {
+// marshal22Fields omits any later fields
+func (z *Token) marshal22Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendUint8(o, uint8(z.Roles))
 	o = msgp.AppendString(o, z.Prefix)
@@ -2660,6 +2660,7 @@ func (z *Token) marshal21Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, string(z.LocalAncestors))
 	o = msgp.AppendString(o, string(z.LocalAncestorLineages))
 	o = msgp.AppendBool(o, z.IsFromLocalFirstToken)
+	o = msgp.AppendString(o, z.DelegationID)
 	return
 }
 
@@ -2692,8 +2693,8 @@ func (z *Token) marshal18Fields(b []byte) (o []byte, err error) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Token) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
-	case !isZero(z.LocalAncestors), !isZero(z.LocalAncestorLineages), !isZero(z.IsFromLocalFirstToken):
-		return z.marshal21Fields(b)
+	case !isZero(z.LocalAncestors), !isZero(z.LocalAncestorLineages), !isZero(z.IsFromLocalFirstToken), !isZero(z.DelegationID):
+		return z.marshal22Fields(b)
 	default:
 		return z.marshal18Fields(b)
 	}
@@ -2704,6 +2705,7 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.LocalAncestors)
 	setZero(&z.LocalAncestorLineages)
 	setZero(&z.IsFromLocalFirstToken)
+	setZero(&z.DelegationID)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -2915,6 +2917,14 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DelegationID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DelegationID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2929,7 +2939,7 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Token) Msgsize() (s int) {
-	s = 3 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Holder) + msgp.StringPrefixSize + len(z.Issuer) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.UnnamedOrigin) + msgp.StringPrefixSize + len(string(z.EarlierIDs)) + msgp.StringPrefixSize + len(string(z.Ancestors)) + msgp.StringPrefixSize + len(string(z.AncestorLineages)) + msgp.BoolSize + msgp.StringPrefixSize + len(z.FormerChain) + msgp.StringPrefixSize + len(string(z.FurtherPrefixes)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(string(z.LocalAncestors)) + msgp.StringPrefixSize + len(string(z.LocalAncestorLineages)) + msgp.BoolSize
+	s = 3 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Holder) + msgp.StringPrefixSize + len(z.Issuer) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.UnnamedOrigin) + msgp.StringPrefixSize + len(string(z.EarlierIDs)) + msgp.StringPrefixSize + len(string(z.Ancestors)) + msgp.StringPrefixSize + len(string(z.AncestorLineages)) + msgp.BoolSize + msgp.StringPrefixSize + len(z.FormerChain) + msgp.StringPrefixSize + len(string(z.FurtherPrefixes)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(string(z.LocalAncestors)) + msgp.StringPrefixSize + len(string(z.LocalAncestorLineages)) + msgp.BoolSize + msgp.StringPrefixSize + len(z.DelegationID)
 	return
 }
 

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/hex"
 	"strings"
 )
@@ -29,6 +30,10 @@ func (token *Token) GetLineageID() string {
 	}
 	return GetTokenID(token.Hash)
 }
+
+// GetDelegationID returns the lineage ID of the first token with a prefix in the chain of an admin token that has one.
+// A delegation is that token with all of its descendants.
+func (token *Token) GetDelegationID() string { return cmp.Or(token.DelegationID, token.GetLineageID()) }
 
 // GetLocalView returns the token with only the ancestors that this cluster has observed.
 func (token *Token) GetLocalView() Token {

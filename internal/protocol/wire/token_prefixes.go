@@ -29,7 +29,7 @@ func (token *Token) CoversKey(key string) bool {
 
 // CoversToken reports whether the token covers each prefix of other.
 func (token *Token) CoversToken(other *Token) bool {
-	return !slices.ContainsFunc(other.GetPrefixes(), func(prefix string) bool { return !token.CoversKey(prefix) })
+	return token.CoversKey(other.Prefix) && !slices.ContainsFunc(other.FurtherPrefixes.GetPrefixes(), func(prefix string) bool { return !token.CoversKey(prefix) })
 }
 
 // IntersectPrefix returns, in the form of GetPrefixes, the keys that start with prefix and that the token covers.

@@ -130,6 +130,7 @@ func checkFirstTokenChildren(stored, selected []wire.Token, actor wire.Token, id
 		if !isFirst[id] {
 			continue
 		}
+		delete(isFirst, id) // ids may repeat it.
 		for _, token := range stored {
 			isRecordedChild := slices.Contains(token.Ancestors.GetIDs(), id) && (id == GetTokenID(actor.Hash) || !isActorOrDescendant(token, actor))
 			mayBeChild := token.Issuer != "" && hasUnrecordedCreator(token, actor, validIDs)

@@ -118,6 +118,22 @@ func getSubjects(actor wire.Token, request any) (subjects, dependencies []string
 	return subjects, dependencies
 }
 
+// checkHolderSizes precedes the normalization of names, which can make them 11 times as long.
+func checkHolderSizes(request any) error {
+	const maxSize = 4 * maxHolderSize // Another spelling may be longer than the stored one.
+	isTooLong := false
+	switch request := request.(type) {
+	case adminapi.CreateTokensRequest:
+		isTooLong = slices.ContainsFunc(request.Tokens, func(token adminapi.TokenSpecification) bool { return len(token.Holder) > maxSize })
+	case adminapi.RevokeTokensRequest:
+		isTooLong = slices.ContainsFunc(request.Holders, func(holder string) bool { return len(holder) > maxSize })
+	}
+	if isTooLong {
+		return publicapi.ErrMalformedRequest.WithDetail("invalid holder: expected at most %d bytes", maxHolderSize)
+	}
+	return nil
+}
+
 // StartAction returns the context in which to perform request, which was sent at ticket.
 func (s *Service) StartAction(ctx context.Context, actor wire.Token, ticket Ticket, request any) (context.Context, error) {
 	now, err := s.estimateClusterTime(ctx)
@@ -126,6 +142,9 @@ func (s *Service) StartAction(ctx context.Context, actor wire.Token, ticket Tick
 	}
 	if now > ticket.Time.Add(ticketLifetime) {
 		return ctx, adminapi.ErrOutdatedAction.WithDetail("it was sent over %v ago", ticketLifetime)
+	}
+	if err := checkHolderSizes(request); err != nil {
+		return ctx, err
 	}
 	subjects, dependencies := getSubjects(actor, request)
 	revocation, _ := request.(adminapi.RevokeTokensRequest)
@@ -146,15 +165,15 @@ func orderUpdate(ctx context.Context, catalog api.Catalog, update *api.CatalogUp
 	if !exists {
 		return nil
 	}
-	update.Subjects, update.Dependencies = append(update.Subjects, action.subjects...), action.dependencies
+	subjects := slices.Clone(action.subjects)
 	for _, node := range update.PutNodes {
-		update.Subjects = append(update.Subjects, formatSubjects("node", node.ID)...)
+		subjects = append(subjects, formatSubjects("node", node.ID)...)
 	}
-	update.Subjects = slices.Compact(slices.Sorted(slices.Values(update.Subjects)))
+	update.Subjects, update.Dependencies = slices.Compact(slices.Sorted(slices.Values(slices.Concat(update.Subjects, subjects)))), action.dependencies
 	if action.isUnconditional {
 		return checkTicketPresent(ctx)
 	}
-	for _, subject := range slices.Concat(update.Subjects, action.dependencies) {
+	for _, subject := range slices.Concat(subjects, action.dependencies) {
 		if catalog.History.GetSubjectVersion(subject) > action.ticket.Version {
 			return adminapi.ErrOutdatedAction.WithDetail("another action on %q was committed after this one was sent", subject)
 		}
@@ -165,7 +184,7 @@ func orderUpdate(ctx context.Context, catalog api.Catalog, update *api.CatalogUp
 		return checkTicketPresent(ctx)
 	}
 	// An action on a holder who was never revoked has nothing to undo, so a first revocation never fails for its ticket.
-	if slices.ContainsFunc(slices.Concat(update.Subjects, action.dependencies), func(subject string) bool {
+	if slices.ContainsFunc(slices.Concat(subjects, action.dependencies), func(subject string) bool {
 		return !strings.HasPrefix(subject, getHolderSubject("")) || catalog.History.GetSubjectVersion(subject) != 0
 	}) {
 		return checkTicketPresent(ctx)

@@ -117,15 +117,31 @@ func (s *Service) updateDataShards(ctx context.Context, update wire.MetadataUpda
 	return int(pendingCount.Load())
 }
 
-// newHolderMatcher returns a function that reports whether one of people held or issued a token. It compares each
-// name once, because tokens repeat the names of their issuers.
-func newHolderMatcher(people ...string) func(wire.Token) bool {
-	results := map[string]bool{}
-	matchesName := func(name string) bool {
-		if _, exists := results[name]; !exists {
-			results[name] = containsPerson(people, name)
+// newPersonFinder returns a function that reports whether a name is one of people, with its result of foldName. It
+// normalizes each name at most once, because tokens repeat the names of their issuers.
+func newPersonFinder(people []string) func(name string) (foldedName string, isFound bool) {
+	isRequested, foldedNames, maxLength := map[string]bool{}, map[string]string{}, 0
+	for _, person := range people {
+		isRequested[foldName(person)], maxLength = true, max(maxLength, maxLengthRatio*countDecomposedCharacters(removeInvisibleCharacters(person)))
+	}
+	return func(name string) (string, bool) {
+		foldedName, isCached := foldedNames[name]
+		if !isCached {
+			if foldedName = issuerSeparator; countDecomposedCharacters(removeInvisibleCharacters(name)) <= maxLength {
+				foldedName = foldName(name) // It never returns issuerSeparator.
+			}
+			foldedNames[name] = foldedName
 		}
-		return results[name]
+		return foldedName, isRequested[foldedName]
+	}
+}
+
+// newHolderMatcher returns a function that reports whether one of people held or issued a token.
+func newHolderMatcher(people ...string) func(wire.Token) bool {
+	findPerson := newPersonFinder(people)
+	matchesName := func(name string) bool {
+		_, isFound := findPerson(name)
+		return isFound
 	}
 	return func(token wire.Token) bool {
 		return len(people) > 0 && (matchesName(token.Holder) || slices.ContainsFunc(getIssuers(token), matchesName))
@@ -210,17 +226,18 @@ func planRevocation(
 	}
 	addMissingTombstones(&update, catalog, revoked, request)
 	update.RevokedLineages, update.SparedLineages = selection.revokedLineages, selection.sparedLineages
-	remaining := slices.DeleteFunc(append([]wire.Token{actor}, stored...), func(token wire.Token) bool { return isRevoked[token.Hash] })
 	// requireRemaining makes the update conditional on a token that qualifies, which a concurrent revocation may delete.
 	requireRemaining := func(qualifies func(wire.Token) bool) bool {
 		if slices.ContainsFunc(update.PutTokens, qualifies) {
 			return true
 		}
-		index := slices.IndexFunc(remaining, qualifies)
-		if index >= 0 {
-			update.RequiredTokens = append(update.RequiredTokens, remaining[index].Hash)
+		for _, candidates := range [][]wire.Token{{actor}, stored} {
+			if index := slices.IndexFunc(candidates, func(token wire.Token) bool { return !isRevoked[token.Hash] && qualifies(token) }); index >= 0 {
+				update.RequiredTokens = append(update.RequiredTokens, candidates[index].Hash)
+				return true
+			}
 		}
-		return index >= 0
+		return false
 	}
 	if !request.IsForced && slices.ContainsFunc(revoked, isUnrestricted) && !requireRemaining(isUnrestricted) {
 		if len(listedIDs) > 0 {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -28,9 +27,7 @@ func TestRevocationCostIsLinearInTokensAndHolders(t *testing.T) {
 			t.Fatal("the revocation of unknown holders was not refused")
 		}
 	})
-	var violation error
 	if allocationCount > maxAllocationsPerName*(tokenCount+holderCount) {
-		violation = fmt.Errorf("%d holders and %d tokens took %.0f allocations", holderCount, tokenCount, allocationCount)
+		t.Errorf("%d holders and %d tokens took %.0f allocations", holderCount, tokenCount, allocationCount)
 	}
-	knownbug.ExpectFailure(t, "bug-revocation-occupies-processors", violation)
 }

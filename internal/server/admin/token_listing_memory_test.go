@@ -1,12 +1,10 @@
 package admin
 
 import (
-	"fmt"
 	"runtime"
 	"slices"
 	"testing"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -34,9 +32,7 @@ func TestListingOfOneTokenDoesNotCopyTheCatalog(t *testing.T) {
 	if err != nil || len(list.Tokens) != 1 {
 		t.Fatalf("listed %d tokens with error %v, expected 1", len(list.Tokens), err)
 	}
-	var violation error
 	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > maxAllocatedBytes {
-		violation = fmt.Errorf("the listing of 1 of %d tokens allocated %d bytes", len(tokens), allocatedBytes)
+		t.Errorf("the listing of 1 of %d tokens allocated %d bytes", len(tokens), allocatedBytes)
 	}
-	knownbug.ExpectFailure(t, "bug-token-catalog-exceeds-memory-limit", violation)
 }

@@ -80,9 +80,14 @@ func newIDMatcher(stored []wire.Token, actor wire.Token, request adminapi.Revoke
 	}
 	var parents []wire.Token
 	isParent, validIDs := newIDSet(slices.Concat(request.IDs, lineageIDs)), collectOwnIDs(stored)
+	addParent := func(token wire.Token) {
+		if isParent[token.GetLineageID()] = true; token.Ancestors == "" { // Only its names identify the children of such a token.
+			parents = append(parents, token)
+		}
+	}
 	for _, token := range stored {
 		if isNamed(token) && token.Roles&wire.RoleAdmin != 0 {
-			parents, isParent[token.GetLineageID()] = append(parents, token), true
+			addParent(token)
 		}
 	}
 	if isRequested.containsAny(actor.EarlierIDs.GetIDs()) {
@@ -97,7 +102,7 @@ func newIDMatcher(stored []wire.Token, actor wire.Token, request adminapi.Revoke
 		parentCount = len(parents)
 		for _, token := range stored {
 			if token.Roles&wire.RoleAdmin != 0 && !isParent[token.GetLineageID()] && isInferred(token) {
-				parents, isParent[token.GetLineageID()] = append(parents, token), true
+				addParent(token)
 			}
 		}
 	}
@@ -147,9 +152,17 @@ func checkNamesMatch(catalog api.Catalog, selected []wire.Token, request adminap
 	if index := slices.IndexFunc(request.IDs, func(id string) bool { return !isKnown[id] }); index >= 0 {
 		return adminapi.ErrRefused.WithDetail("the ID at position %d matches no token", index+1)
 	}
+	findPerson, isMatched := newPersonFinder(request.Holders), map[string]bool{}
+	for _, token := range selected {
+		for _, name := range append(getIssuers(token), token.Holder) {
+			if foldedName, isFound := findPerson(name); isFound {
+				isMatched[foldedName] = true
+			}
+		}
+	}
 	for _, person := range request.Holders {
 		wasRevoked := catalog.History != nil && catalog.History.GetSubjectVersion(getHolderSubject(person)) != 0
-		if !wasRevoked && !slices.ContainsFunc(selected, newHolderMatcher(person)) {
+		if !wasRevoked && !isMatched[foldName(person)] {
 			return adminapi.ErrRefused.WithDetail("no token was held or issued by %q. If the name is right, they were revoked by ID, before an upgrade or long ago: "+
 				`continue an offboarding with --no-tokens instead of --holder. In a successor, name them in the --revoked-holder of each later token import`, adminapi.RedactSecrets(person))
 		}

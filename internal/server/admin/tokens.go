@@ -64,9 +64,11 @@ func removeInvisibleCharacters(name string) string {
 	}, name), " ")
 }
 
-// haveSimilarLengths is a cheap necessary condition for IsSamePerson: a character in form NFKC decomposes into at most 4.
+// maxLengthRatio bounds the decomposed lengths of two names of one person: a character in form NFKC decomposes into at most 4.
+const maxLengthRatio = 5
+
+// haveSimilarLengths is a cheap necessary condition for IsSamePerson.
 func haveSimilarLengths(first, second string) bool {
-	const maxLengthRatio = 5
 	firstCount, secondCount := countDecomposedCharacters(first), countDecomposedCharacters(second)
 	return max(firstCount, secondCount) <= maxLengthRatio*min(firstCount, secondCount)
 }
@@ -205,7 +207,12 @@ func (s *Service) ListTokens(ctx context.Context, actor wire.Token) (adminapi.To
 	if err != nil {
 		return adminapi.TokenList{}, err
 	}
-	tokens := slices.DeleteFunc(slices.Collect(catalog.Tokens), func(token wire.Token) bool { return !actor.CoversToken(&token) })
+	var tokens []wire.Token
+	for token := range catalog.Tokens {
+		if actor.CoversToken(&token) {
+			tokens = append(tokens, token)
+		}
+	}
 	slices.SortFunc(tokens, func(first, second wire.Token) int {
 		return cmp.Or(cmp.Compare(first.CreatedAt, second.CreatedAt), cmp.Compare(first.Holder, second.Holder))
 	})
@@ -295,13 +302,16 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 			if request.IsResumed && request.StartVersion < catalog.History.GetCompactionVersion() {
 				return api.CatalogUpdate{}, adminapi.ErrRefused.WithDetail("the catalog has dropped revocations since the first attempt, so it cannot be resumed: create new tokens")
 			}
-			if request.IsResumed {
+			if setDelegation(catalog, actor, requestedTokens); request.IsResumed {
 				tokens = reconcileTokens(catalog, requestedTokens)
 			}
 			update, err := planCreation(catalog, tokens)
 			if err == nil && request.IsResumed && len(update.PutTokens) > 0 && mayHaveDepartedCreator(catalog, request) {
 				return api.CatalogUpdate{}, adminapi.ErrRefused.WithDetail("a token that an earlier attempt may have used was revoked, or all data was moved, as in an offboarding, " +
 					"so a former operator may know the secrets: create new tokens")
+			}
+			if err == nil {
+				err = applyDelegationQuota(catalog, actor, &update)
 			}
 			if err == nil && actor.RateLimit != 0 {
 				// A concurrent creation could use the same remainder of the limit.

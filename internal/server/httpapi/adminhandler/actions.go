@@ -1,14 +1,11 @@
 package adminhandler
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"time"
-
-	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -71,20 +68,6 @@ func runQuery[Result any](handler *Handler, token wire.Token, query func(context
 	return query(ctx, token)
 }
 
-// decodeAction rejects unknown fields, so that a misspelled dry_run or prefix does not widen an action.
-func decodeAction[Request any](body []byte) (input Request, _ *publicapi.Problem) {
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&input); err != nil {
-		return input, publicapi.ErrMalformedRequest.WithDetail("invalid JSON: %.200s", err)
-	}
-	// encoding/json replaces invalid UTF-8 and unpaired surrogates, which would name another key or prefix.
-	if !jsontext.Value(body).IsValid() {
-		return input, publicapi.ErrMalformedRequest.WithDetail("expected one JSON object in UTF-8, with no unpaired surrogate or repeated name")
-	}
-	return input, nil
-}
-
 type actionFunc[Request, Result any] = func(context.Context, wire.Token, Request) (Result, error)
 
 // addAction adds an action that runs only after the system shard has confirmed its token.
@@ -106,20 +89,28 @@ func addRecoveryAction[Request any, Result fmt.Stringer](handler *Handler, actio
 
 func newActionRoute[Request any, Result fmt.Stringer](handler *Handler, name string, source api.TokenSource, perform actionFunc[Request, Result]) adminRoute {
 	return adminRoute{http.MethodPost, wire.RoleAdmin, func(request *listener.Request, token wire.Token) listener.Response {
+		if problem := handler.checkDelegationBudget(token); problem != nil {
+			return listener.NewProblemResponse(problem)
+		}
 		ticket, err := handler.getActionTicket(request)
 		if err != nil {
 			return nodeaccess.NewResultResponse(nil, err)
 		}
-		body, problem := request.ReadBody(adminapi.MaxActionSize)
-		if problem != nil {
-			return listener.NewProblemResponse(problem)
-		}
-		input, problem := decodeAction[Request](body)
-		if problem != nil {
-			return listener.NewProblemResponse(problem)
+		entry, bodySize := adminapi.AuditEntry{Action: name, Outcome: adminapi.AuditStarted}, 0
+		defer func() { handler.chargeDelegation(token, bodySize, entry) }()
+		// The body of an action outside the token's scope is never read, but the attempt is audited.
+		var input Request
+		scopeErr := checkActionScope(name, token)
+		if scopeErr == nil {
+			var problem *publicapi.Problem
+			if input, bodySize, problem = readAction[Request](request, token); problem != nil {
+				return listener.NewProblemResponse(problem)
+			}
+			if entry.Detail = describeInput(input); token.Prefix != "" {
+				entry.Detail = fmt.Sprintf("%.*s", maxDelegatedDetailLength, entry.Detail)
+			}
 		}
 		// The confirmation follows the body, which a client can withhold until after its revocation.
-		entry := adminapi.AuditEntry{Action: name, Detail: describeInput(input), Outcome: adminapi.AuditStarted}
 		if err := handler.logAuditEntry(request, token, source, &entry); err != nil {
 			return nodeaccess.NewResultResponse(nil, err)
 		}
@@ -128,14 +119,22 @@ func newActionRoute[Request any, Result fmt.Stringer](handler *Handler, name str
 		if source == api.SourceSystemShard {
 			err = handler.service.ReplicateAuditEntry(ctx, entry)
 		}
-		if err == nil {
+		if err = cmp.Or(scopeErr, err, checkDelegateWaiting(request, token)); err == nil {
 			ctx, err = handler.service.StartAction(ctx, token, ticket, input)
 		}
 		var result Result
 		if err == nil {
 			result, err = perform(admin.WithAuditEntry(ctx, entry), token, input)
 		}
-		handler.finishAuditEntry(entry, result, err)
+		entry = handler.finishAuditEntry(entry, result, err)
 		return nodeaccess.NewResultResponse(result, err)
 	}}
+}
+
+// checkActionScope permits a token with a prefix only the actions on tokens.
+func checkActionScope(name string, token wire.Token) error {
+	if name == adminapi.CreateTokens.Name || name == adminapi.RevokeTokens.Name {
+		return nil
+	}
+	return admin.CheckClusterScope(token)
 }

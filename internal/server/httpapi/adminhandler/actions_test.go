@@ -44,7 +44,7 @@ func FuzzDecodeAction(f *testing.F) {
 	f.Add([]byte(`{"tokens": [{"sha256": "00", "roles": ["write"], "lifetime_ms": 1}], "dry_run": true}`))
 	f.Add([]byte(`{}}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if input, problem := decodeAction[adminapi.CreateTokensRequest](body); problem == nil && (!json.Valid(body) || describeInput(input) == "") {
+		if input, problem := decodeAction[adminapi.CreateTokensRequest](body, wire.Token{}); problem == nil && (!json.Valid(body) || describeInput(input) == "") {
 			t.Fatalf("accepted %q", body)
 		}
 	})
@@ -61,7 +61,7 @@ func FuzzParseLayoutQuery(f *testing.F) {
 
 func TestUnpairedSurrogateNamesNoKey(t *testing.T) {
 	for key, isValid := range map[string]bool{`s\udcff`: false, `s\ud800x`: false, `s\ud83d\ude00`: true, `s\ufffd`: true} {
-		if _, problem := decodeAction[publicapi.JSONKey]([]byte(`{"key":"` + key + `"}`)); (problem == nil) != isValid {
+		if _, problem := decodeAction[publicapi.JSONKey]([]byte(`{"key":"`+key+`"}`), wire.Token{}); (problem == nil) != isValid {
 			t.Errorf("decodeAction of key %s returned %v", key, problem)
 		}
 	}

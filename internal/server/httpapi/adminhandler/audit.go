@@ -63,7 +63,7 @@ func (handler *Handler) logConfirmedAuditEntry(request *listener.Request, token 
 }
 
 // finishAuditEntry records the outcome of an action. If that fails, its first entry stands for an unknown outcome.
-func (handler *Handler) finishAuditEntry(entry adminapi.AuditEntry, result fmt.Stringer, err error) {
+func (handler *Handler) finishAuditEntry(entry adminapi.AuditEntry, result fmt.Stringer, err error) (finalEntry adminapi.AuditEntry) {
 	entry.Outcome, entry.Result = adminapi.AuditSucceeded, result.String()
 	if err != nil {
 		problem := nodeaccess.ToProblem(err)
@@ -84,6 +84,7 @@ func (handler *Handler) finishAuditEntry(entry adminapi.AuditEntry, result fmt.S
 	case <-replicated:
 	case <-time.After(outcomeTimeout):
 	}
+	return entry
 }
 
 // replicateOutcome retries until the system shard has entry, or the server stops.

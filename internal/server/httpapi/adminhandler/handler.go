@@ -45,6 +45,8 @@ type Handler struct {
 	accessProof         accessProof
 	salvageSessions     *lru.Cache[wire.Digest, *salvageSession]
 	stalls              stallMonitor
+	// delegations is indexed by wire.Token.GetDelegationID.
+	delegations *lru.Cache[string, *delegation]
 }
 
 type adminRoute struct {
@@ -77,6 +79,7 @@ func New(node *nodeaccess.Node, config Config, metrics *listener.RequestMetrics)
 	}
 	handler.layoutReaders, _ = lru.New[wire.Digest, time.Time](maxLayoutReaders) // It fails only for a size that is not positive.
 	handler.salvageSessions, _ = lru.New[wire.Digest, *salvageSession](maxLayoutReaders)
+	handler.delegations, _ = lru.New[string, *delegation](maxDelegationCount)
 	handler.routes = map[string]adminRoute{
 		adminapi.MetricsPath: {http.MethodGet, wire.RoleMetrics | wire.RoleAdmin, handler.serveMetrics},
 		adminapi.AuditPath:   {http.MethodGet, wire.RoleAdmin, handler.confirmAfter(handler.serveAuditLog)},
@@ -117,6 +120,9 @@ func (handler *Handler) ServeRequest(request *listener.Request) listener.Respons
 	}
 	if err != nil {
 		return nodeaccess.NewResultResponse(nil, err)
+	}
+	if token.Prefix != "" && (route.method == http.MethodPost || string(path) == adminapi.TokensPath) {
+		return handler.serveDelegation(request, token, route.serve)
 	}
 	return route.serve(request, token)
 }

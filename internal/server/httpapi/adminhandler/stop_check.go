@@ -10,11 +10,7 @@ import (
 
 // serveStopCheck handles POST /v1/nodes/check-stop. An unavailable system shard is a negative verdict, and no error.
 func (handler *Handler) serveStopCheck(request *listener.Request, token wire.Token) listener.Response {
-	body, problem := request.ReadBody(adminapi.MaxActionSize)
-	if problem != nil {
-		return listener.NewProblemResponse(problem)
-	}
-	check, problem := decodeAction[adminapi.StopCheck](body)
+	check, _, problem := readAction[adminapi.StopCheck](request, token)
 	if problem != nil {
 		return listener.NewProblemResponse(problem)
 	}

@@ -34,11 +34,7 @@ func (handler *Handler) serveSurvivorScan(request *listener.Request, token wire.
 	if err := admin.CheckClusterScope(token); err != nil {
 		return nodeaccess.NewResultResponse(nil, err)
 	}
-	body, problem := request.ReadBody(adminapi.MaxActionSize)
-	if problem != nil {
-		return listener.NewProblemResponse(problem)
-	}
-	scan, problem := decodeAction[adminapi.SurvivorScan](body)
+	scan, _, problem := readAction[adminapi.SurvivorScan](request, token)
 	if problem != nil {
 		return listener.NewProblemResponse(problem)
 	}

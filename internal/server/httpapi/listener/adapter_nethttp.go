@@ -136,6 +136,7 @@ func (adapter *netHTTPAdapter) serveRequest(writer http.ResponseWriter, httpRequ
 		ContentLength:    int(httpRequest.ContentLength),
 		hasInvalidLength: hasInvalidLength(httpRequest),
 		Body:             httpRequest.Body,
+		Cancelled:        httpRequest.Context().Done(),
 	}
 	response := adapter.handler.ServeRequest(&request)
 	defer response.reportSent()

@@ -46,6 +46,8 @@ type Request struct {
 	// OnReady, unless nil, forbids the handler to block, and to keep the request. It is set only if IsKeyRead. A handler that
 	// must wait returns Response.Pending, and later calls OnReady once, on any goroutine. OnReady does not block.
 	OnReady func()
+	// Cancelled, unless nil, is closed when the client has left. Over HTTP/1.1, that shows only after the body was read.
+	Cancelled <-chan struct{}
 	// isBodyRead is set by ReadBody.
 	isBodyRead bool
 	// kernelWait is the time by which AdmitRequest has moved ArrivedAt.
