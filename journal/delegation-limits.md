@@ -27,4 +27,4 @@ These are reasoned, and were not run.
 
 - The daily budget is in each node's memory. A restart renews it, and a thief who reaches many nodes can leave enough tombstones to fill the catalog, which then drops the oldest.
 - The limits add up over the delegations that a thief holds.
-- Before the finalization of format 8, and for tokens from before it or from an import, each `admin` token is a delegation of its own.
+- Before the finalization of format 8, and for tokens from before it, each `admin` token is a delegation of its own.

@@ -40,7 +40,7 @@ command's own selection of stored tokens. The source did not shrink, because the
 ## Limits
 
 - Tokens that an earlier release has imported have no local chain.
-- An export has only the claimed chain, so the next successor and `backup undo` do not know the importer. Offboard before the export.
+- An export has both chains, for `backup undo` and `--revoked`. The next import replaces the local one, so that cluster no longer knows the earlier importer. Offboard before the export.
 - An unrestricted token can revoke the operator's token first.
 
 ## The model test

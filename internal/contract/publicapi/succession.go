@@ -47,7 +47,7 @@ type TokenSnapshot struct {
 	NextAfter string `json:"next_after,omitempty"`
 }
 
-// TokenRecord has every field of a wire.Token but IsProvisional and the local chain, which the importing cluster sets, and
+// TokenRecord has every field of a wire.Token but IsProvisional, which the importing cluster sets, and
 // HasLimitedCreator, which matters only in a token's first seconds.
 type TokenRecord struct {
 	SHA256           string           `json:"sha256"`
@@ -65,6 +65,11 @@ type TokenRecord struct {
 	AncestorLineages wire.TokenIDList `json:"ancestor_lineages,omitempty"`
 	IsFromFirstToken bool             `json:"is_from_first_token,omitempty"`
 	FormerChain      string           `json:"former_chain,omitempty"`
+	DelegationID     string           `json:"delegation_id,omitempty"`
+	// An import replaces the local fields with the chain of its own caller.
+	LocalAncestors        wire.TokenIDList `json:"local_ancestors,omitempty"`
+	LocalAncestorLineages wire.TokenIDList `json:"local_ancestor_lineages,omitempty"`
+	IsFromLocalFirstToken bool             `json:"is_from_local_first_token,omitempty"`
 }
 
 // NewTokenRecord describes token.
@@ -73,7 +78,8 @@ func NewTokenRecord(token wire.Token) TokenRecord {
 		SHA256: hex.EncodeToString(token.Hash[:]), Roles: token.Roles, Prefixes: token.GetPrefixes(), IsCreateOnly: token.IsCreateOnly, RateLimit: token.RateLimit,
 		Holder: token.Holder, Issuer: token.Issuer, CreatedAt: token.CreatedAt, ExpiresAt: token.ExpiresAt, UnnamedOrigin: token.UnnamedOrigin,
 		EarlierIDs: token.EarlierIDs, Ancestors: token.Ancestors, AncestorLineages: token.AncestorLineages, IsFromFirstToken: token.IsFromFirstToken,
-		FormerChain: token.FormerChain,
+		FormerChain: token.FormerChain, DelegationID: token.DelegationID,
+		LocalAncestors: token.LocalAncestors, LocalAncestorLineages: token.LocalAncestorLineages, IsFromLocalFirstToken: token.IsFromLocalFirstToken,
 	}
 }
 
@@ -83,13 +89,15 @@ func (record TokenRecord) ToToken() (wire.Token, error) {
 		Roles: record.Roles, IsCreateOnly: record.IsCreateOnly, RateLimit: record.RateLimit,
 		Holder: record.Holder, Issuer: record.Issuer, CreatedAt: record.CreatedAt, ExpiresAt: record.ExpiresAt, UnnamedOrigin: record.UnnamedOrigin,
 		EarlierIDs: record.EarlierIDs, Ancestors: record.Ancestors, AncestorLineages: record.AncestorLineages, IsFromFirstToken: record.IsFromFirstToken,
-		FormerChain: record.FormerChain,
+		FormerChain: record.FormerChain, DelegationID: record.DelegationID,
+		LocalAncestors: record.LocalAncestors, LocalAncestorLineages: record.LocalAncestorLineages, IsFromLocalFirstToken: record.IsFromLocalFirstToken,
 	}
 	hash, err := hex.DecodeString(record.SHA256)
 	if err != nil || len(hash) != len(token.Hash) {
 		return token, fmt.Errorf("the sha256 of the token of %.50q must have %d hexadecimal digits", record.Holder, 2*len(token.Hash))
 	}
-	if len(record.Prefixes) == 0 || len(record.Ancestors.GetIDs()) != len(record.AncestorLineages.GetIDs()) {
+	if len(record.Prefixes) == 0 || len(record.Ancestors.GetIDs()) != len(record.AncestorLineages.GetIDs()) ||
+		len(record.LocalAncestors.GetIDs()) != len(record.LocalAncestorLineages.GetIDs()) {
 		return token, fmt.Errorf("the token of %.50q must have prefixes, and as many ancestor_lineages as ancestors", record.Holder)
 	}
 	token.Hash = wire.Digest(hash)

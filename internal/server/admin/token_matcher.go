@@ -15,5 +15,5 @@ func NewIDMatcher(tokens []wire.Token, actor wire.Token, ids []string, keepsCrea
 		return matches, nil
 	}
 	selected := slices.DeleteFunc(slices.Clone(tokens), func(token wire.Token) bool { return !matches(token) })
-	return matches, checkFirstTokenChildren(tokens, selected, actor, ids)
+	return matches, checkFirstTokenChildren(appendLocalViews(tokens, actor), selected, actor, ids)
 }

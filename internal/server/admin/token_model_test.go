@@ -229,7 +229,9 @@ func (model *tokenModel) checkOffboarding() {
 	for _, candidate := range model.backend.listTokens() {
 		isSafe := candidate != model.operator && model.random.IntN(2) == 0
 		for _, token := range model.tokens {
-			isSafe = isSafe && !(token.isStolen && token.descendsFrom(model.tokens[candidate.Hash], nil, false))
+			if token.isStolen && token.descendsFrom(model.tokens[candidate.Hash], nil, false) {
+				isSafe = false
+			}
 		}
 		if isSafe {
 			request.KeepTokens = append(request.KeepTokens, GetTokenID(candidate.Hash))
