@@ -1175,6 +1175,10 @@ components:
         earlier_ids: {type: string}
         ancestors: {type: string}
         ancestor_lineages: {type: string}
+        local_ancestors: {type: string}
+        local_ancestor_lineages: {type: string}
+        is_from_local_first_token: {type: boolean}
+        delegation_id: {type: string}
         is_from_first_token: {type: boolean}
         former_chain: {type: string}
     ShardVersion:

@@ -11,7 +11,7 @@ stored tokens outside every lineage, with whatever ancestors its file claimed. E
   A revocation selects a token through either chain. A review trusts it only through both. So a claim can lose access, and never gain it.
 - The system shard applies both chains to the tokens that were stored after the plan. The commit has no condition that a thief can fail more than once.
 - What a lineage cannot express (a holder's name, an ID that the cluster lacks, an offboarding) is committed first in a successor, as a fence that every import obeys.
-  The revocation is planned after the fence.
+  The revocation is planned after the fence. A full catalog, which no import fits either, skips it: the first version let a thief block the fence that way.
 
 The cluster's own first token is the one token whose replacement changes its lineage. A revocation of it is conditional on its existence, which can fail once.
 

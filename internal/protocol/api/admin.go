@@ -98,6 +98,8 @@ type CatalogUpdate struct {
 	Dependencies    []string
 	// RequiresVersion keeps admin.Service from narrowing the condition on ExpectedVersion.
 	RequiresVersion bool
+	// IsSizeLimited subjects the tombstones of DeleteTokens to the limit of a replacement, because they may free no space.
+	IsSizeLimited bool
 	// Subjects names what an administrative action decides on, even if it changes nothing.
 	Subjects []string
 	// PutInitialKeys and DeleteInitialKeys change Catalog.InitialKeys.

@@ -37,7 +37,7 @@ func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Ver
 		if change.SizeLimit = directory.CreationSizeLimit; len(update.DeleteTokens) > 0 {
 			change.SizeLimit = directory.ReplacementSizeLimit
 		}
-	case slices.ContainsFunc(change.Records, func(record wire.Record) bool { return strings.HasPrefix(record.Key, catalogtable.HolderKeyPrefix) }):
+	case update.IsSizeLimited, slices.ContainsFunc(change.Records, func(record wire.Record) bool { return strings.HasPrefix(record.Key, catalogtable.HolderKeyPrefix) }):
 		// The revocation of one holder frees space. That of many issuers of the same token may not.
 		if !c.directory.Catalog.HasCapacityForReplacement(change.Records) {
 			done(0, api.ErrShardFull)

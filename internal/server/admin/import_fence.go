@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -31,23 +32,29 @@ func getKeyCutoff(catalog api.Catalog) wire.Timestamp {
 func (s *Service) commitAfterImportFence(
 	ctx context.Context, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp, plan func(api.Catalog) (api.CatalogUpdate, error),
 ) (wire.Version, error) {
-	isFence := false
-	version, err := s.updateCatalog(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
+	mayFence, isFence := true, false
+	planFirstCommit := func(catalog api.Catalog) (api.CatalogUpdate, error) {
 		update, err := plan(catalog)
-		if err != nil || request.IsDryRun {
+		if isFence = false; err != nil || request.IsDryRun {
 			return update, err
 		}
-		if isFence = false; len(catalog.Succession.Predecessors) > 0 {
+		if mayFence && len(catalog.Succession.Predecessors) > 0 {
 			missingHashes := selectMissingHashes(catalog, update.DeleteTokens)
 			if isFence = request.IsOffboarding || len(request.Holders)+len(missingHashes) > 0; isFence {
 				update = api.CatalogUpdate{RequiredTokens: []wire.Digest{actor.Hash}, DeleteTokens: missingHashes, TombstoneLineages: update.TombstoneLineages}
 			}
 		}
-		if request.IsOffboarding {
+		if update.IsSizeLimited = request.AcceptsUnknownNames; request.IsOffboarding {
 			update.Subjects = append(update.Subjects, getOffboardingSubject(now))
 		}
 		return update, nil
-	})
+	}
+	version, err := s.updateCatalog(ctx, actor, planFirstCommit)
+	if isFence && errors.Is(err, api.ErrShardFull) {
+		// No import fits either, and only the revocation frees space.
+		mayFence = false
+		return s.updateCatalog(ctx, actor, planFirstCommit)
+	}
 	if err != nil || !isFence {
 		return version, err
 	}

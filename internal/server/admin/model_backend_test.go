@@ -18,6 +18,8 @@ type tableBackend struct {
 	table   *catalogtable.Table
 	history modelHistory
 	format  wire.Format
+	// isFull refuses each update that deletes no token.
+	isFull bool
 	// beforeCommit, unless nil, runs between the plan of each update and its commit.
 	beforeCommit func()
 }
@@ -64,6 +66,10 @@ func (backend *tableBackend) UpdateCatalog(update api.CatalogUpdate, done func(w
 		backend.beforeCommit = nil
 		hook()
 		backend.beforeCommit = hook
+	}
+	if backend.isFull && len(update.DeleteTokens) == 0 {
+		done(0, api.ErrShardFull)
+		return
 	}
 	if backend.table.Apply(directory.EncodeChange(update)) != wire.StatusApplied {
 		done(0, api.ErrPreconditionFailed)

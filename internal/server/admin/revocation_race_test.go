@@ -47,3 +47,14 @@ func TestListedRevocationCoversTheChildOfAConcurrentlyReplacedFirstToken(t *test
 		}
 	})
 }
+
+func TestFullCatalogOfASuccessorDelaysNoOffboarding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend := newTableBackend(rootToken, issueToken(t, rootToken, "contractor", wire.AllRoles))
+		backend.isFull = true
+		_, err := (&Service{Backend: backend}).RevokeTokens(t.Context(), rootToken, adminapi.RevokeTokensRequest{Holders: []string{"contractor"}, IsOffboarding: true})
+		if tokens := backend.listTokens(); err != nil || len(tokens) != 1 || backend.history.FindLatestSubject(offboardingSubjectPrefix) == "" {
+			t.Errorf("%d tokens and the subjects %v remain with the error %v, expected 1 token and an offboarding", len(tokens), backend.history.subjects, err)
+		}
+	})
+}
