@@ -12,6 +12,6 @@ With 40,000 tokens, 8 concurrent listings gave 325 MiB.
 
 **Cost.** Each creation by such a token scans the catalog once more, and conflicts with the others of its delegation.
 
-**Not changed.** A token without a prefix can still fill the catalog, with the memory above. A listing has no pages, and a revocation is one log entry.
+**Still open.** A token without a prefix can still fill the catalog, with the memory above. A listing has no pages, and a revocation is one log entry. No fix was tried. `TestListingOfAFullCatalogFitsASmallMemoryLimit` is the expected failure.
 
 **Tests.** `TestDescendantsOfATokenWithAPrefixShareOneQuota`, `TestListingOfOneTokenDoesNotCopyTheCatalog`.

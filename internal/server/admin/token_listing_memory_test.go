@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"fmt"
 	"runtime"
 	"slices"
 	"testing"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -35,4 +37,20 @@ func TestListingOfOneTokenDoesNotCopyTheCatalog(t *testing.T) {
 	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > maxAllocatedBytes {
 		t.Errorf("the listing of 1 of %d tokens allocated %d bytes", len(tokens), allocatedBytes)
 	}
+}
+
+func TestListingOfAFullCatalogFitsASmallMemoryLimit(t *testing.T) {
+	const tokenCount, memoryLimit = 200_000, 128 << 20
+	service := &Service{Backend: tokenListBackend{tokens: slices.Repeat([]wire.Token{{Roles: wire.RoleWrite, Prefix: "room/"}}, tokenCount)}}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	if _, err := service.ListTokens(t.Context(), rootToken); err != nil {
+		t.Fatal(err)
+	}
+	runtime.ReadMemStats(&after)
+	var violation error
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > memoryLimit {
+		violation = fmt.Errorf("the listing of %d tokens allocated %d bytes", tokenCount, allocatedBytes)
+	}
+	knownbug.ExpectFailure(t, "bug-token-catalog-exceeds-memory-limit", violation)
 }
