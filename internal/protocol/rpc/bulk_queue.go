@@ -42,19 +42,14 @@ func newBulkQueue(e *Endpoint, tolerance time.Duration) *bulkQueue {
 
 func (q *bulkQueue) hasBacklog() bool { return len(q.messages) > 0 }
 
-// HasWriteBacklog reports that messages of writes wait for this node's link. Later ones gain nothing by starting now.
-func (e *Endpoint) HasWriteBacklog() bool { return e.writeQueue.hasBacklog() }
-
 // sendMessage takes the envelope that the payload of message encodes.
 func (e *Endpoint) sendMessage(envelope *wire.Envelope, message outgoingMessage) {
-	// All appends share one queue, because a follower rejects one that overtakes another.
+	// A leader paces its appends by their commits. A delay here would only keep the proposers repeating their writes.
 	_, isRaft := envelope.Body.(*wire.RaftMessage)
-	isBulk := len(message.payload) >= minBulkSize ||
-		isRaft && !envelope.IsReply && slices.ContainsFunc(e.writeQueue.messages, func(queued outgoingMessage) bool { return queued.to == message.to })
 	switch message.isReply = envelope.IsReply; {
-	case !isBulk || envelope.Class == wire.ClassRead || envelope.Class == wire.ClassBackground:
+	case isRaft || len(message.payload) < minBulkSize || envelope.Class == wire.ClassRead || envelope.Class == wire.ClassBackground:
 		e.transmitMessage(message)
-	case isRaft || envelope.Class == wire.ClassWrite:
+	case envelope.Class == wire.ClassWrite:
 		e.writeQueue.addMessage(message)
 	default:
 		e.maintenanceQueue.addMessage(message)

@@ -91,7 +91,7 @@ func TestBulkWindowGrowsOnAFastLink(t *testing.T) {
 	}
 }
 
-func TestReadsAndSmallMessagesPassABacklog(t *testing.T) {
+func TestOnlyBulkMessagesOfTheSameClassWaitForABacklog(t *testing.T) {
 	n := newBulkNetwork(t, 1000)
 	n.sendBurst(wire.ClassMaintenance, 100)
 	n.sent = nil
@@ -99,29 +99,10 @@ func TestReadsAndSmallMessagesPassABacklog(t *testing.T) {
 		n.client.Notify(1, wire.ClassRead, newBulkMessage())
 		n.client.Notify(1, wire.ClassMaintenance, &wire.Acknowledgement{})
 		n.client.Notify(1, wire.ClassWrite, newBulkMessage())
+		n.client.Notify(1, wire.ClassMaintenance, &wire.RaftMessage{Entries: []wire.Entry{{Command: make([]byte, minBulkSize)}}})
 	})
-	if len(n.sent) != 3 {
-		t.Errorf("%d messages passed a backlog of maintenance, expected a read, an acknowledgement and a write", len(n.sent))
-	}
-}
-
-func TestAppendsKeepTheirOrderInABacklog(t *testing.T) {
-	n := newBulkNetwork(t, 4000)
-	n.sendBurst(wire.ClassWrite, 10)
-	n.runOn(0, func() {
-		for term, class := range []wire.Class{wire.ClassWrite, wire.ClassMaintenance, wire.ClassWrite} {
-			n.client.Notify(2, class, &wire.RaftMessage{Term: uint64(term), Entries: []wire.Entry{{Command: make([]byte, 2000-1000*term)}}})
-		}
-	})
-	n.RunFor(time.Second)
-	var terms []uint64
-	for _, envelope := range n.sent {
-		if message, isRaft := envelope.Body.(*wire.RaftMessage); isRaft {
-			terms = append(terms, message.Term)
-		}
-	}
-	if !slices.Equal(terms, []uint64{0, 1, 2}) {
-		t.Errorf("the appends left in the order %v, expected 0, 1, 2", terms)
+	if len(n.sent) != 4 {
+		t.Errorf("%d messages passed a backlog of maintenance, expected a read, an acknowledgement, a write and an append", len(n.sent))
 	}
 }
 

@@ -66,12 +66,6 @@ func (s *scriptedGroup) holdMessage(message simenv.Message) simenv.Verdict {
 	if err != nil {
 		s.world.Fail(err)
 	}
-	// No script concerns the bulk window, which waits for these replies.
-	if _, isPing := envelope.Body.(*wire.PingRequest); isPing {
-		reply, endpoint := wire.Envelope{Format: envelope.Format, IsReply: true, RequestID: envelope.RequestID, Body: &wire.Acknowledgement{}}, s.getGroup(message.From).endpoint
-		s.members[message.From].machine.Submit(func() { endpoint.HandleMessage(message.To, wire.EncodeMessage(reply)) })
-		return simenv.Drop
-	}
 	s.pending = append(s.pending, pendingMessage{message, getMessageKind(envelope.Body)})
 	return simenv.Drop
 }
