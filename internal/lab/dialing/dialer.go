@@ -40,7 +40,10 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 		return nil, ctx.Err()
 	}
 	d.AttemptCount.Add(1)
-	connection, err := d.dialWithinZoneLimit(ctx, network, address)
+	if err := d.Zone.waitUntilReachable(ctx, address); err != nil {
+		return nil, err
+	}
+	connection, err := d.dialWithinFileLimit(ctx, network, address)
 	if errors.Is(err, errTooManyConnections) {
 		d.AttemptCount.Add(-1)
 		d.FileLimitCount.Add(1)

@@ -136,15 +136,15 @@ func (g *Generator) SetAttackStart(start time.Time) { g.attackStart.Store(&start
 // SetReplyLossShare sets the share of the writes whose replies are lost.
 func (g *Generator) SetReplyLossShare(share float64) { g.replyLossShare.Store(math.Float64bits(share)) }
 
-// SetIsolatedZones must follow the firewall. Until report.ReconnectionTime after their return, the clients of isolatedZones
-// have a limit on their sockets, and TakeStep leaves them out, as the gates do.
+// SetIsolatedZones must follow the firewall. Until report.ReconnectionTime after their return, TakeStep leaves out the
+// clients of isolatedZones, as the gates do.
 func (g *Generator) SetIsolatedZones(isolatedZones []int) {
 	for zone, readers := range g.readers {
-		isolation := dialing.Isolation{MaxSocketCount: dialing.GetIsolatedSocketLimit(len(g.readers))}
+		var unreachablePrefixes []netip.Prefix
 		isIsolated := slices.Contains(isolatedZones, zone)
 		for other := range g.readers {
 			if other != zone && (isIsolated || slices.Contains(isolatedZones, other)) {
-				isolation.UnreachablePrefixes = append(isolation.UnreachablePrefixes, topology.GetZonePrefix(other))
+				unreachablePrefixes = append(unreachablePrefixes, topology.GetZonePrefix(other))
 			}
 		}
 		if isIsolated {
@@ -152,8 +152,7 @@ func (g *Generator) SetIsolatedZones(isolatedZones []int) {
 		} else {
 			readers.isolatedUntil.CompareAndSwap(math.MaxInt64, int64(timing.GetHistoryTime().Add(report.ReconnectionTime)))
 		}
-		isolation.LimitedUntil = history.Time(readers.isolatedUntil.Load())
-		g.config.zones[zone].SetIsolation(isolation)
+		g.config.zones[zone].SetUnreachablePrefixes(unreachablePrefixes)
 	}
 }
 
