@@ -2,12 +2,15 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/calltrace"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 )
+
+var errDuplicateConnection = errors.New("another connection of the call has just opened")
 
 // connectionRace opens the connection of one attempt. If its node has not accepted it within hedging.ConnectionRaceDelay, further
 // nodes are dialed. Only the first that accepts gets the TLS handshake and the request.
@@ -17,7 +20,9 @@ type connectionRace struct {
 	timeout time.Duration
 	results chan dialResult
 	// client.mutex guards the remaining fields. winner is nil until a TCP connection has opened.
-	winner      *endpoint
+	winner *endpoint
+	// isDuplicate is set if the policy needs no request on the winner's connection.
+	isDuplicate bool
 	cancelDials map[*endpoint]context.CancelFunc
 }
 
@@ -40,13 +45,26 @@ func (call *call) openConnection(first *endpoint, attempt *reply, timeout time.D
 	if cause == calltrace.DialAllBusy || cause == calltrace.DialAfterExpiry {
 		timer.Stop()
 	}
+	ageTimer := time.NewTimer(hedging.MaxAbandonedDialDuration)
+	defer ageTimer.Stop()
+	var stopped <-chan struct{}
 	for pendingCount := 1; ; {
 		select {
+		case <-ageTimer.C:
+			stopped = call.stopped
+		case <-stopped:
+			stopped = nil
+			mutex.Lock()
+			race.cancelLosingDials()
+			mutex.Unlock()
 		case <-timer.C:
 			pendingCount += race.startRacers(dialedAt)
 		case result := <-race.results:
 			mutex.Lock()
 			isWinner := result.endpoint == race.winner
+			if isWinner && race.isDuplicate {
+				result.err = errDuplicateConnection
+			}
 			mutex.Unlock()
 			if pendingCount--; isWinner || pendingCount == 0 {
 				return result
@@ -84,22 +102,25 @@ func (race *connectionRace) startDial(endpoint *endpoint, cause calltrace.DialCa
 	}()
 }
 
-// claimAttempt reports whether endpoint is the first whose TCP connection has opened.
+// claimAttempt reports whether endpoint is the first whose TCP connection has opened, and that connection is needed.
 func (race *connectionRace) claimAttempt(endpoint *endpoint) bool {
 	call, client := race.call, race.call.client
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	if race.winner != nil {
-		return race.winner == endpoint
+		return race.winner == endpoint && !race.isDuplicate
 	}
 	race.winner, race.attempt.endpoint = endpoint, endpoint
-	for other, cancelDial := range race.cancelDials {
-		if other != endpoint {
+	race.cancelLosingDials()
+	race.isDuplicate = call.isCurrentAttempt(race.attempt) && !call.policy.RecordConnection(race.attempt.index, endpoint.url, client.getTime())
+	return !race.isDuplicate
+}
+
+// cancelLosingDials needs client.mutex.
+func (race *connectionRace) cancelLosingDials() {
+	for dialed, cancelDial := range race.cancelDials {
+		if dialed != race.winner {
 			cancelDial()
 		}
 	}
-	if call.isCurrentAttempt(race.attempt) {
-		call.policy.RecordConnection(race.attempt.index, endpoint.url, client.getTime())
-	}
-	return true
 }

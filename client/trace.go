@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/calltrace"
@@ -32,7 +33,7 @@ func (call *call) getResult(attempt *reply) calltrace.Result {
 	switch {
 	case attempt == call.answer:
 		return calltrace.ResultAnswered
-	case !attempt.isAccepted || isTimeout(attempt.networkError):
+	case !attempt.isAccepted || isTimeout(attempt.networkError) || errors.Is(attempt.networkError, errDuplicateConnection):
 		if attempt.hasConnection.Load() {
 			return calltrace.ResultSilent
 		}

@@ -167,7 +167,7 @@ func TestDeclinedHedgeDelaysLaterHedgesAndCostsNoRetry(t *testing.T) {
 }
 
 func TestRefusedReadsMakeFewAttemptsUntilTheClientHasBeenIdle(t *testing.T) {
-	if counts, expected := countAttemptsOfFailingReads(time.Second), []int{13, 2, 3, 2, 13}; !slices.Equal(counts, expected) {
+	if counts, expected := countAttemptsOfFailingReads(time.Second), []int{15, 2, 3, 2, 13}; !slices.Equal(counts, expected) {
 		t.Errorf("the reads made %v attempts, expected %v", counts, expected)
 	}
 }

@@ -37,6 +37,8 @@ type model struct {
 	clientUtilization float64
 	// resendsPackets gives that machine's link the deep queue of a tunnel, and the clients TCP's retransmissions.
 	resendsPackets bool
+	// linkUtilization, unless zero, puts all clients behind one link, with TCP's packets. It is the share that readRate needs without repeats.
+	linkUtilization float64
 	// isProcessorBound makes that machine's limit its processor, whose queue delays timers too, and not its link.
 	isProcessorBound bool
 
@@ -51,12 +53,16 @@ type model struct {
 	addedReadRate                                float64
 	// stolenShare is the part of its time that the clients' machine loses.
 	stolenShare float64
+	// onsetRefusalShare of the attempts at healthy nodes are refused in the fault's first onsetDuration, in which all hedges are declined.
+	onsetRefusalShare float64
 	// floodRate is the attacker's reads a second at each refusing node of the network model.
 	floodRate float64
 	// lostShardShare of the reads are refused by every node, and are not measured.
 	lostShardShare float64
 	// The fault starts with outageDuration in which no packet of a client arrives.
 	outageDuration time.Duration
+	// The fault starts with linkStall in which the clients' link only queues, or with surgeDuration of three times the reads.
+	linkStall, surgeDuration time.Duration
 	// The fault lasts for settlingDuration, and then while reads are measured.
 	settlingDuration time.Duration
 	// recoveryDuration, unless zero, moves the measurement to that long after the end of the fault.
@@ -112,6 +118,9 @@ type modelClient struct {
 	zoneIndex int
 	// idleCounts has the number of idle connections to each node.
 	idleCounts map[string]int
+	// connections replaces idleCounts in a model with a linkUtilization.
+	connections map[string][]*tcpConnection
+	isCold      bool
 }
 
 type modelRead struct {
@@ -135,6 +144,7 @@ type modelRun struct {
 
 	machineBusyUntil []time.Duration
 	clientsBusyUntil time.Duration
+	link             sharedLink
 	demand           Rate
 
 	callCount, attemptCount, handshakeCount, dialCount int
@@ -168,10 +178,14 @@ func (m model) measureReads(seed uint64) measurement {
 		client, rate := clients[run.random.IntN(len(clients))], m.readRate
 		if run.random.Float64() < m.coldShare {
 			client = run.newClient()
+			client.isCold = true
 		}
 		run.startRead(client, arrival >= measuredFrom)
 		if run.hasFault() {
 			rate += m.addedReadRate
+		}
+		if arrival >= faultStart && arrival < faultStart+m.surgeDuration {
+			rate *= 3
 		}
 		arrival += time.Duration(run.random.ExpFloat64() / rate * float64(time.Second))
 	}
@@ -180,7 +194,7 @@ func (m model) measureReads(seed uint64) measurement {
 }
 
 func (r *modelRun) newClient() *modelClient {
-	client := &modelClient{selector: NewSelector(r.names, r.random), class: NewReadClass(), idleCounts: map[string]int{}}
+	client := &modelClient{selector: NewSelector(r.names, r.random), class: NewReadClass(), idleCounts: map[string]int{}, connections: map[string][]*tcpConnection{}}
 	if r.zoneRoundTrips != nil {
 		client.selector.SetNodes(r.names, r.namesByZone)
 		client.zoneIndex = r.random.IntN(len(r.namesByZone))
@@ -254,6 +268,10 @@ func (r *modelRun) startAttempts(read *modelRead) {
 			if r.nodes[name].attemptCount++; !isConnected {
 				r.handshakeCount++
 			}
+		}
+		if r.linkUtilization > 0 {
+			r.sendLinkAttempt(read, index)
+			continue
 		}
 		sendRequest := func(name string) {
 			r.sendRequest(read.client, name, read, read.call.GetKind(index), isConnected, sentAt, func(result outcome) { r.receiveResponse(read, index, result) })

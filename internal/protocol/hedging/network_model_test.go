@@ -19,6 +19,7 @@ const (
 	congestedRoundTrip, peerHedgeFactor = 20 * millisecond, 1.25
 	// onsetLatency is added in the first second of a fault, in which shards elect leaders and nodes find silent peers.
 	onsetLatency  = 100 * millisecond
+	onsetDuration = 3 * time.Second
 	floodInterval = 10 * millisecond
 )
 
@@ -101,6 +102,13 @@ func (r *modelRun) serveNetworkAttempt(node *modelNode, read *modelRead, kind At
 func (r *modelRun) admitAttempt(node *modelNode, kind AttemptKind) outcome {
 	if r.hasFault() && node.rank < r.unresponsiveShare+r.refusingShare {
 		return outcomeOverloaded
+	}
+	if r.onsetRefusalShare > 0 && r.hasFault() && r.now < faultStart+onsetDuration {
+		if kind == EarlyHedge {
+			return outcomeDeclined
+		} else if r.random.Float64() < r.onsetRefusalShare {
+			return outcomeOverloaded
+		}
 	}
 	if node.isReadLimitFull(r.now) {
 		return r.refuseForCongestion(node)

@@ -29,6 +29,7 @@ func (c *Call) RecordAnswer(index int, now time.Duration) {
 	class.stall.recordResult(now)
 	class.waiters.removeWaiter(&c.waiter)
 	class.wakeWaiters(now, class.throttle.recordAnswer(now, c.getPendingCount() == 1 && latency < slowAnswerLatency))
+	c.recordResponseTime(index, now)
 	class.recordLatency(latency, now)
 	class.uplink.recordUpload(uploadSample{c.bodySize, latency, now})
 	for earlierIndex := range c.attempts {
@@ -58,6 +59,7 @@ func (s *Selector) cancelLoss(node string, class *Class, latency, now time.Durat
 // RecordLateAnswer counts an answer that arrives after its call has ended.
 func (s *Selector) RecordLateAnswer(node string, class *Class, sentAt, now time.Duration) {
 	s.cancelLoss(node, class, now-sentAt, now)
+	class.recordResponseTime(node, now-sentAt, now)
 	s.RecordLateContact(node, class, now)
 }
 
@@ -75,6 +77,7 @@ func (c *Call) RecordDecline(index int, now time.Duration) {
 	if c.declineCount++; now-c.attempts[index].startedAt >= slowRoundTrip {
 		c.queueScore += slowDeclineScore
 	}
+	c.recordResponseTime(index, now)
 	c.selector.RecordSpare(c.attempts[index].node)
 	c.startBackoff(now)
 }
@@ -99,6 +102,7 @@ func (c *Call) RecordRefusal(index int, now, retryAfter time.Duration) {
 
 func (c *Call) recordRefusal(index int, now, retryAfter time.Duration, isClusterOverloaded bool) {
 	c.markFailed(index, now)
+	c.recordResponseTime(index, now)
 	refused := c.attempts[index]
 	c.class.busyUntil[refused.node], c.class.throttle.lastContactAt = now+retryAfter, now
 	c.selector.recordRefusal(refused.node, refused.startedAt, isClusterOverloaded)
@@ -144,7 +148,7 @@ func (c *Call) RecordOverloadAlert(index int, now time.Duration) {
 }
 
 func (c *Call) recordOverloadReport(index int, now, retryAfter time.Duration, minReporterCount int) {
-	if c.class.throttle.recordReport(now, c.attempts[index].node, minReporterCount, c.selector.random.Float64) {
+	if c.hasOverloadReport = true; c.class.throttle.recordReport(now, c.attempts[index].node, minReporterCount, c.selector.random.Float64) {
 		c.RestartRound(now + retryAfter)
 	}
 }

@@ -263,7 +263,7 @@ test("once every node has refused a read, later reads make few attempts", async 
     await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 2000 })), { code: "timeout" });
     attemptCounts.push(requests.splice(0).length);
   }
-  assert.deepEqual(attemptCounts, [13, 2, 3]);
+  assert.deepEqual(attemptCounts, [15, 2, 3]);
 });
 
 test("getMany gives each occurrence of a key its own buffer", async (t) => {
