@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -87,9 +88,20 @@ func TestAcknowledgedDivergenceServesReadsWithFullDisks(t *testing.T) {
 	f.requireValue(0, 0, write)
 }
 
-// The disk of lagging delays the switch until the power loss. waived knows that the lost write was committed.
+// The bug is a race between the recoveries, so one seed can miss it.
 func TestWaivedNodeThatReturnsBeforeTheSwitchBlocksNoRecovery(t *testing.T) {
-	f := startSpanningFixture(t, 3)
+	var violations []error
+	for seed := range uint64(12) {
+		violations = append(violations, returnWaivedNodeBeforeTheSwitch(t, seed+1))
+	}
+	knownbug.ExpectFailure(t, "bug-diverged-node-blocks-recovery", errors.Join(violations...))
+}
+
+// The disk of lagging delays the switch until the power loss. waived knows that the lost write was committed.
+func returnWaivedNodeBeforeTheSwitch(t *testing.T, seed uint64) error {
+	config := newConfig()
+	config.Seed, config.NodeCount, config.Tuning.GroupSize = seed, 3, 0
+	f := startFixture(t, config)
 	f.saveVia(0, f.NewPut(0, inlineSize))
 	f.RunFor(time.Second)
 	emptied, lagging, waived := f.getLeader(), f.getFollowers()[0], f.getFollowers()[1]
@@ -116,5 +128,5 @@ func TestWaivedNodeThatReturnsBeforeTheSwitchBlocksNoRecovery(t *testing.T) {
 	if violation != nil {
 		f.requireAwaitedNodes(lagging, waived)
 	}
-	knownbug.ExpectFailure(t, "bug-diverged-node-blocks-recovery", violation)
+	return violation
 }
