@@ -58,7 +58,7 @@ func (w *bulkWindow) resetSize(size int) {
 func (w *bulkWindow) getPause() time.Duration {
 	e := w.endpoint
 	delay := min(max(0, e.RoundTrip.commonDelay.roundTrip-e.getUncongestedExcess()), maxBulkPause)
-	return min(delay*delay/w.tolerance, maxBulkPause)
+	return min(time.Duration(float64(delay)*float64(delay)/float64(w.tolerance)), maxBulkPause)
 }
 
 // chargeDatagrams must follow their Send, so that the pings do too.
