@@ -18,6 +18,8 @@ import (
 
 const (
 	acceptRetryDelay = 100 * time.Millisecond
+	// acceptQuantum connections take about a millisecond. Nothing else makes a loop of raw system calls leave the processor to peers.
+	acceptQuantum = 32
 	// processorsPerAcceptor is how many processors one goroutine can keep busy with handshakes.
 	processorsPerAcceptor = 8
 )
@@ -58,13 +60,13 @@ func Bind(ctx context.Context, config Config) (*Listener, error) {
 	listenConfig := net.ListenConfig{KeepAlive: -1, Control: configureListenSocket}
 	// Go listens with Multipath TCP by default, which lacks TCP_NOTSENT_LOWAT on older kernels.
 	listenConfig.SetMultipathTCP(false)
-	socket, err := listenConfig.Listen(ctx, "tcp", config.Address)
+	bound, err := listenConfig.Listen(ctx, "tcp", config.Address)
 	if err != nil {
 		return nil, err
 	}
-	raw, err := socket.(*net.TCPListener).SyscallConn()
+	socket, raw, err := wrapListenSocket(bound.(*net.TCPListener))
 	if err != nil {
-		return nil, errors.Join(err, socket.Close())
+		return nil, errors.Join(err, bound.Close())
 	}
 	yielder, err := newPollerYielder()
 	if err != nil {
@@ -111,7 +113,10 @@ func countAcceptors() int { return countShares(runtime.GOMAXPROCS(0), processors
 func (listener *Listener) acceptConnections() {
 	refusal := NewProblemResponse(publicapi.ErrOverloaded.WithDetail("the node has too many connections"))
 	isFailing := false
-	for {
+	for acceptCount := 1; ; acceptCount++ {
+		if acceptCount%acceptQuantum == 0 {
+			listener.yielder.yieldToPoller()
+		}
 		listener.acceptLimit.waitForPermit()
 		socket, err := listener.socket.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -126,7 +131,7 @@ func (listener *Listener) acceptConnections() {
 			continue
 		}
 		isFailing = false
-		listener.admitConnection(wrapSocket(socket), &refusal)
+		listener.admitConnection(socket, &refusal)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -19,8 +18,7 @@ import (
 // Syscall, which wakes the runtime's sysmon thread, and lets it hand the processor to another thread during a
 // write that takes 20 µs. journal/speed.md has the measurements.
 type rawSocket struct {
-	*net.TCPConn
-	raw            syscall.RawConn
+	socketDescriptor
 	reader, writer rawTransfer
 
 	// The remaining fields implement polledSocket, and belong to the one goroutine that runs its stream at a time.
@@ -35,32 +33,20 @@ type rawTransfer struct {
 	mutex sync.Mutex
 	// systemCall is recvfrom or sendto, which skip the checks that read and write make for files.
 	systemCall, flags uintptr
-	// await is Read or Write of syscall.RawConn, which applies the deadline. attempt is its argument.
-	await   func(func(descriptor uintptr) bool) error
+	// await is Read or Write of syscall.RawConn, which applies the deadline. attempt is its argument, once needed.
+	await   func(syscall.RawConn, func(descriptor uintptr) bool) error
 	attempt func(descriptor uintptr) bool
-	// attemptOnce is the argument of syscall.RawConn.Control, which does not wait.
-	attemptOnce func(descriptor uintptr)
-	buffer      []byte
-	count       int
-	errno       syscall.Errno
+	buffer  []byte
+	count   int
+	errno   syscall.Errno
 }
 
-// wrapSocket returns a cheaper equivalent of socket, or socket itself.
-func wrapSocket(socket net.Conn) net.Conn {
-	stream, isTCP := socket.(*net.TCPConn)
-	if !isTCP {
-		return socket
-	}
-	raw, err := stream.SyscallConn()
-	if err != nil {
-		return socket
-	}
-	wrapped := &rawSocket{TCPConn: stream, raw: raw}
-	wrapped.reader = rawTransfer{systemCall: unix.SYS_RECVFROM, await: raw.Read, attempt: wrapped.reader.runSystemCall}
-	wrapped.writer = rawTransfer{systemCall: unix.SYS_SENDTO, await: raw.Write, attempt: wrapped.writer.runSystemCall}
-	wrapped.reader.attemptOnce = func(descriptor uintptr) { wrapped.reader.runSystemCall(descriptor) }
-	wrapped.writer.attemptOnce = func(descriptor uintptr) { wrapped.writer.runSystemCall(descriptor) }
-	return wrapped
+// newRawSocket takes the ownership of descriptor, a non-blocking socket.
+func newRawSocket(descriptor uintptr, local, remote net.Addr) *rawSocket {
+	socket := &rawSocket{socketDescriptor: socketDescriptor{descriptor: descriptor, local: local, remote: remote}}
+	socket.reader = rawTransfer{systemCall: unix.SYS_RECVFROM, await: syscall.RawConn.Read}
+	socket.writer = rawTransfer{systemCall: unix.SYS_SENDTO, await: syscall.RawConn.Write}
+	return socket
 }
 
 func (transfer *rawTransfer) runSystemCall(descriptor uintptr) (isDone bool) {
@@ -76,9 +62,9 @@ func (transfer *rawTransfer) runSystemCall(descriptor uintptr) (isDone bool) {
 // transferBytes makes one system call that transfers part of buffer, which is not empty.
 func (socket *rawSocket) transferBytes(transfer *rawTransfer, operation string, buffer []byte) (_ int, err error) {
 	if transfer.buffer = buffer; socket.isNonblocking {
-		err = socket.raw.Control(transfer.attemptOnce)
+		err = socket.useDescriptor(func(descriptor uintptr) { transfer.runSystemCall(descriptor) })
 	} else {
-		err = transfer.await(transfer.attempt)
+		err = socket.awaitTransfer(transfer)
 	}
 	transfer.buffer = nil
 	switch {
@@ -91,6 +77,13 @@ func (socket *rawSocket) transferBytes(transfer *rawTransfer, operation string, 
 	default:
 		return transfer.count, nil
 	}
+}
+
+func (socket *rawSocket) awaitTransfer(transfer *rawTransfer) error {
+	if transfer.attempt == nil {
+		transfer.attempt = transfer.runSystemCall
+	}
+	return socket.useFile(func(_ *os.File, raw syscall.RawConn) error { return transfer.await(raw, transfer.attempt) })
 }
 
 // Read implements net.Conn.
@@ -151,21 +144,6 @@ func (socket *rawSocket) takeUnsentBytes() (unsent []byte) {
 	return unsent
 }
 
-// configureListenSocket is a net.ListenConfig.Control. Accepted sockets inherit the option.
-func configureListenSocket(_, _ string, raw syscall.RawConn) (optionErr error) {
-	if err := raw.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSocketBytes)
-	}); err != nil {
-		return err
-	}
-	return os.NewSyscallError("setsockopt", optionErr)
-}
-
-// setBacklog changes the length of the accept queue of socket. It fails only if socket is closed.
-func setBacklog(socket syscall.RawConn, length int) {
-	_ = socket.Control(func(descriptor uintptr) { _ = unix.Listen(int(descriptor), length) })
-}
-
 // getInputAge returns the time since the kernel last received data for socket, or zero. It includes the wait in the
 // accept queue, in the poller and in the scheduler.
 func getInputAge(socket net.Conn) time.Duration {
@@ -175,32 +153,10 @@ func getInputAge(socket net.Conn) time.Duration {
 // isReset reports whether the peer has reset socket, which then cannot send a response.
 func isReset(socket net.Conn) bool { return getTCPInfo(socket).State == unix.BPF_TCP_CLOSE }
 
-// refuseQueuedConnection takes one connection from the accept queue of socket, sends it message, and closes it. It returns false if
-// there was none. That takes 3 system calls, where a net.Conn takes 8.
-func refuseQueuedConnection(socket syscall.RawConn, message []byte) (client ClientAddress, wasQueued bool) {
-	_ = socket.Control(func(listenDescriptor uintptr) {
-		var remote unix.RawSockaddrInet6
-		size := uint32(unsafe.Sizeof(remote))
-		descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, listenDescriptor, uintptr(unsafe.Pointer(&remote)), uintptr(unsafe.Pointer(&size)),
-			unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
-		if wasQueued = errno == 0; !wasQueued {
-			return
-		}
-		if client = NewClientAddress(netip.AddrFrom16(remote.Addr)); remote.Family == unix.AF_INET {
-			client = NewClientAddress(netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(&remote)).Addr))
-		}
-		if len(message) > 0 {
-			_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(&message[0])), uintptr(len(message)), unix.MSG_NOSIGNAL, 0, 0)
-		}
-		_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, descriptor, 0, 0)
-	})
-	return client, wasQueued
-}
-
 // getTCPInfo returns the zero value after an error.
 func getTCPInfo(socket net.Conn) (information unix.TCPInfo) {
 	if wrapped, isWrapped := socket.(*rawSocket); isWrapped {
-		_ = wrapped.raw.Control(func(descriptor uintptr) {
+		_ = wrapped.useDescriptor(func(descriptor uintptr) {
 			size := uint32(unsafe.Sizeof(information))
 			_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
 				uintptr(unsafe.Pointer(&information)), uintptr(unsafe.Pointer(&size)), 0)

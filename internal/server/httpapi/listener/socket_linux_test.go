@@ -11,14 +11,20 @@ import (
 )
 
 func openSocketPair(t *testing.T) (clientSocket, serverSocket net.Conn) {
-	listener, err := (&net.ListenConfig{}).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	return openSocketPairAt(t, "127.0.0.1:0")
+}
+
+func openSocketPairAt(t *testing.T, address string) (clientSocket, serverSocket net.Conn) {
+	bound, err := (&net.ListenConfig{Control: configureListenSocket}).Listen(t.Context(), "tcp", address)
+	apitest.RequireNoError(t, err)
+	listener, _, err := wrapListenSocket(bound.(*net.TCPListener))
 	apitest.RequireNoError(t, err)
 	clientSocket, err = (&net.Dialer{}).DialContext(t.Context(), "tcp", listener.Addr().String())
 	apitest.RequireNoError(t, err)
 	serverSocket, err = listener.Accept()
 	apitest.RequireNoError(t, err)
 	t.Cleanup(func() { _, _, _ = listener.Close(), clientSocket.Close(), serverSocket.Close() })
-	return clientSocket, wrapSocket(serverSocket)
+	return clientSocket, serverSocket
 }
 
 func TestAgeOfARequestIncludesItsTimeInTheKernel(t *testing.T) {

@@ -8,8 +8,11 @@ import (
 	"time"
 )
 
-// wrapSocket returns socket, because only Linux has a cheaper equivalent.
-func wrapSocket(socket net.Conn) net.Conn { return socket }
+// wrapListenSocket returns socket, because only Linux has a cheaper equivalent.
+func wrapListenSocket(socket *net.TCPListener) (net.Listener, syscall.RawConn, error) {
+	raw, err := socket.SyscallConn()
+	return socket, raw, err
+}
 
 func configureListenSocket(_, _ string, _ syscall.RawConn) error { return nil }
 

@@ -72,7 +72,7 @@ func (poller *socketPoller) startStream(stream net.Conn, handler Handler) {
 func (poller *socketPoller) addStream(polled *polledStream, socket *rawSocket) error {
 	polled.onClosed = func() {}
 	var pollerErr, addErr error
-	socketErr := socket.raw.Control(func(descriptor uintptr) {
+	socketErr := socket.useDescriptor(func(descriptor uintptr) {
 		poller.replaceStream(int(descriptor), nil, polled)
 		polled.onClosed = func() { poller.replaceStream(int(descriptor), polled, nil) }
 		pollerErr = poller.raw.Control(func(instance uintptr) {
