@@ -125,6 +125,9 @@ func (h *hostFrontend) serveRequest(node wire.NodeID, read readFunction, done fu
 		done(result, err)
 	}
 	if !shedder.TryTakeSlot(h.GetWallTime()) {
+		if count := shedder.TakeRefusalBatch(); count > 0 {
+			h.GetMachine(node).Submit(func() { shedder.IsClusterOverloaded.Store(h.GetNode(node).CheckClusterOverload(count)) })
+		}
 		respond(api.ReadResult{}, api.ErrOverloaded)
 		return
 	}

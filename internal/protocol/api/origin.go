@@ -16,6 +16,8 @@ type Origin struct {
 	// Age is the time since the request reached the machine, less the time that the client took to send its body.
 	// It counts against the operation's timeout.
 	Age time.Duration
+	// ProcessorWait is the part of Age in which a read has waited only for the node's processor, or zero if that is unknown.
+	ProcessorWait time.Duration
 	// IsRepeat is the client's claim that the request is a hedge or a retry.
 	IsRepeat bool
 }

@@ -8,22 +8,24 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// journal/bug-overload-collapse.md has the measurements.
+// journal/overload-report.md has the measurements.
 const (
-	// A node is overloaded for localOverloadDuration after it has refused more reads for congestion than it has answered,
-	// and over minRefusalRate a second. Until a survey confirms that, it takes initialRefusalFactor times as many, because
-	// immediate retries still bring nearly every read through a brief congestion.
+	// A node is overloaded for localOverloadDuration after it has had no slot for a read while it was saturated. Until a survey
+	// confirms that, it must also refuse initialRefusalFactor times as many reads as it answers, and over minRefusalRate a second,
+	// because immediate retries still bring nearly every read through a brief congestion.
 	initialRefusalFactor  = 2
+	minRefusalRate        = 10
 	localOverloadDuration = time.Second
 	refusalRateWindow     = 500 * time.Millisecond
-	minRefusalRate        = 10
-	// Reads that get an answer must also occupy minAnsweredShare of the read limit. In an overload they fill it.
-	// Reads of blocked keys cause refusals too, but get no answer, and an immediate retry of any other read succeeds.
-	// In the worst overload no read gets an answer, so round trips with saturatedQueueDelay suffice too.
+	// Reads of blocked keys fill the limit too, but get no answer, and an immediate retry of any other read succeeds. So a node is
+	// saturated only if reads that get an answer occupy minAnsweredShare of the limit, or round trips have saturatedQueueDelay.
 	minAnsweredShare    = 0.5
 	saturatedQueueDelay = 100 * time.Millisecond
-	// The cluster is overloaded if minOverloadedShare of a survey is. A flood of 45% of the nodes passes 1 survey in 350.
-	minOverloadedShare = 0.75
+	// It is also saturated, and congested, for saturationDuration after a request has waited saturatedProcessorWait for its processor.
+	// That needs no reply of a peer, so it is the only evidence that precedes the clients' retries.
+	saturatedProcessorWait, saturationDuration = 50 * time.Millisecond, 500 * time.Millisecond
+	// The cluster is overloaded if minOverloadedShare of a survey is. A flood of a quarter of the nodes passes 1 survey in 9,000.
+	minOverloadedShare = 0.6
 	// A peer replies only if it is overloaded within maxReplyDelay of the request. Nodes notice an overload at different
 	// times, and an immediate reply would fail the first surveys while the clients' retries are at their peak.
 	maxReplyDelay = time.Second
@@ -44,6 +46,7 @@ type overloadDetector struct {
 	refusals, answers            hedging.Rate
 	localUntil, confirmedUntil   time.Duration
 	nextSurveyAt, surveyInterval time.Duration
+	saturatedUntil               time.Duration
 	// answerSeconds sums the latencies of answers. By Little's law, its rate is the mean number of those reads in progress.
 	answerSeconds hedging.Rate
 	// waitingSurveys holds the peers' requests since this node was last overloaded, oldest first.
@@ -85,15 +88,24 @@ func (d *overloadDetector) recordAnswer(latency time.Duration) {
 }
 
 func (d *overloadDetector) recordRefusals(count int) {
-	d.refusals.Add(d.endpoint.Clock.Now(), float64(count))
+	if d.refusals.Add(d.endpoint.Clock.Now(), float64(count)); count > 0 {
+		d.recordFullLimit()
+	}
 }
 
-func (d *overloadDetector) refusesMostReads(now time.Duration) bool {
-	threshold := d.answers.Add(now, 0)
-	if now >= d.confirmedUntil {
-		threshold *= initialRefusalFactor
+func (d *overloadDetector) recordProcessorWait(wait time.Duration) {
+	if wait >= saturatedProcessorWait {
+		d.saturatedUntil = d.endpoint.Clock.Now() + saturationDuration
 	}
-	return d.refusals.Add(now, 0) > max(threshold, minRefusalRate)
+}
+
+func (d *overloadDetector) isProcessorSaturated() bool {
+	return d.endpoint.Clock.Now() < d.saturatedUntil
+}
+
+// checkCongestion reports that reads wait in queues, of peers or for this node's processor.
+func (d *overloadDetector) checkCongestion() bool {
+	return d.endpoint.CheckCongestion() || d.isProcessorSaturated()
 }
 
 // getTargetLatency returns the latency that the read limit admits. Under a lasting excess, the admitted reads take that long.
@@ -107,29 +119,33 @@ func (d *overloadDetector) getTargetLatency() time.Duration {
 
 func (d *overloadDetector) isSaturated(now time.Duration) bool {
 	limit := minReadLimit + d.answers.Add(now, 0)*d.getTargetLatency().Seconds()
-	return d.answerSeconds.Add(now, 0) >= minAnsweredShare*limit || d.endpoint.GetQueueDelay() >= saturatedQueueDelay
+	return d.isProcessorSaturated() || d.answerSeconds.Add(now, 0) >= minAnsweredShare*limit || d.endpoint.GetQueueDelay() >= saturatedQueueDelay
 }
 
-// checkCluster reports whether this node and the cluster are overloaded. It starts a survey if one is due.
-func (d *overloadDetector) checkCluster() bool {
+// recordFullLimit follows each sign that this node has no slot for a read. It starts a survey if one is due, so that
+// the request already waits at each peer when that becomes overloaded.
+func (d *overloadDetector) recordFullLimit() {
 	now := d.endpoint.Clock.Now()
-	if !d.refusesMostReads(now) {
-		return false
+	if d.endpoint.GetRosterSize() < minSheddingNodeCount || !d.isSaturated(now) {
+		return
 	}
-	// A confirmed overload needs no further evidence, which is missing while clients abandon their handshakes.
-	if !d.isSaturated(now) {
-		return now < d.confirmedUntil
+	if d.isClusterOverloaded() || d.refusals.Add(now, 0) > max(initialRefusalFactor*d.answers.Add(now, 0), minRefusalRate) {
+		d.localUntil = now + localOverloadDuration
+		d.answerSurveys()
 	}
-	if now >= d.localUntil+maxOverloadSurveyInterval {
+	if now >= d.nextSurveyAt+maxOverloadSurveyInterval {
 		d.surveyInterval = 0
 	}
-	d.localUntil = now + localOverloadDuration
-	if d.answerSurveys(); now >= d.nextSurveyAt {
+	if now >= d.nextSurveyAt {
 		d.surveyInterval = min(max(2*d.surveyInterval, minOverloadSurveyInterval), maxOverloadSurveyInterval)
 		d.nextSurveyAt = now + d.surveyInterval
 		d.startSurvey()
 	}
-	return now < d.confirmedUntil
+}
+
+// isClusterOverloaded does not depend on this node's own refusals. Clients that back off lower those, and would then retry at once again.
+func (d *overloadDetector) isClusterOverloaded() bool {
+	return d.endpoint.Clock.Now() < d.confirmedUntil
 }
 
 func (d *overloadDetector) startSurvey() {
@@ -148,5 +164,5 @@ func (d *overloadDetector) startSurvey() {
 func (c *Coordinator) CheckClusterOverload(newRefusalCount int) bool {
 	c.endpoint.Counters.ListenerRefusals += uint64(newRefusalCount)
 	c.overload.recordRefusals(newRefusalCount)
-	return c.endpoint.GetRosterSize() >= minSheddingNodeCount && c.overload.checkCluster()
+	return c.overload.isClusterOverloaded()
 }

@@ -63,7 +63,8 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 		slowReads:   slowReadLog{endpoint: endpoint},
 		budgets:     newForwardingBudgets(endpoint, func() int { return len(shards.Catalog.Roster.Order) }),
 	}
-	c.readLimit, c.overload = newReadLimit(endpoint.CheckCongestion), newOverloadDetector(endpoint)
+	c.overload = newOverloadDetector(endpoint)
+	c.readLimit = newReadLimit(c.overload.checkCongestion)
 	c.initializeRefresher()
 	c.values.checkAdmissionUntil = make([]time.Duration, shards.GetShardCount()+1)
 	c.relay = writeRelay{queues: map[string]*keyQueue{}, inlineBudgets: make([]inlineBudget, c.directory.GetShardCount()+1)}

@@ -29,6 +29,7 @@ type read struct {
 // Read implements api.Operations.
 func (c *Coordinator) Read(request api.ReadRequest, done func(api.ReadResult, error)) {
 	arrivedAt := c.endpoint.Clock.Now() - request.Origin.Age
+	c.overload.recordProcessorWait(request.Origin.ProcessorWait)
 	r := &read{
 		coordinator: c, request: request, arrivedAt: arrivedAt, done: done,
 		operation: pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassRead, Deadline: arrivedAt + ReadTimeout, Trace: c.endpoint.NewTrace(arrivedAt)},
@@ -58,7 +59,7 @@ func (r *read) lookUpKey(isAdmitted bool) {
 		r.finish(api.ReadResult{}, api.ErrOverloaded)
 		return
 	}
-	r.isCounted = c.hasReadLimit() && c.readLimit.startRead(r.request.Key, r.slot.admittedAt < c.overload.confirmedUntil)
+	r.isCounted = c.hasReadLimit() && c.readLimit.startRead(r.request.Key, c.overload.isClusterOverloaded())
 	c.readServer.SendClientRead(r.operation, r.getLookup(), r.finishLookup)
 }
 

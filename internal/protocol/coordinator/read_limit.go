@@ -73,5 +73,9 @@ func (c *Coordinator) CountFreeReadSlots() int {
 	if !c.hasReadLimit() {
 		return math.MaxInt
 	}
-	return c.readLimit.countFreeSlots(c.endpoint.Clock.Now(), c.overload.getTargetLatency())
+	freeCount := c.readLimit.countFreeSlots(c.endpoint.Clock.Now(), c.overload.getTargetLatency())
+	if freeCount <= 0 {
+		c.overload.recordFullLimit()
+	}
+	return freeCount
 }

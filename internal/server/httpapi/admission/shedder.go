@@ -11,6 +11,8 @@ import (
 const (
 	// A full Shedder admits one request in each probeInterval, because only a request updates it.
 	probeInterval = 250 * time.Millisecond
+	// refusalBatchSize refusals are worth a task of the event loop, which a full node otherwise runs only for a probe or an answer.
+	refusalBatchSize = 8
 	// countLifetime ends a limit that no request updates any more.
 	countLifetime = 2 * time.Second
 	// Under a limit, a new connection costs a permit, and an admitted read earns one. A connection takes several times the
@@ -114,9 +116,14 @@ func (shedder *Shedder) GetRefusalCount() int {
 	return shedder.refusalCount
 }
 
-// TakeNewRefusalCount returns the number of refusals since its last call.
-func (shedder *Shedder) TakeNewRefusalCount() int {
-	if shedder.newRefusalCount.Load() == 0 {
+// TakeNewRefusalCount returns the number of refusals that no earlier call has returned.
+func (shedder *Shedder) TakeNewRefusalCount() int { return shedder.takeRefusals(1) }
+
+// TakeRefusalBatch is TakeNewRefusalCount, but returns zero for fewer than refusalBatchSize.
+func (shedder *Shedder) TakeRefusalBatch() int { return shedder.takeRefusals(refusalBatchSize) }
+
+func (shedder *Shedder) takeRefusals(minCount int64) int {
+	if shedder.newRefusalCount.Load() < minCount {
 		return 0
 	}
 	return int(shedder.newRefusalCount.Swap(0))

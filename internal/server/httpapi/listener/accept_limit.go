@@ -51,7 +51,9 @@ func (limit *acceptLimit) refuseNextConnection() bool {
 	table := limit.table
 	message, counter := table.getHandshakeRefusal(), &table.refusedHandshakeCount
 	if !limit.hasTLS {
-		message = append(appendHTTP1Header(nil, &overloadedResponse, http1Framing{isLast: true}, time.Now()), overloadedResponse.Body...)
+		response := overloadedResponse
+		response.ReportClusterOverload(&table.shedder)
+		message = append(appendHTTP1Header(nil, &response, http1Framing{isLast: true}, time.Now()), response.Body...)
 		counter = &table.droppedCount
 	}
 	client, wasQueued := refuseQueuedConnection(limit.socket, message)

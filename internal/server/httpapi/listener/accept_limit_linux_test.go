@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/apitest"
 )
 
@@ -40,12 +41,16 @@ func TestListenerWithoutPermitsRefusesItsQueueAndShortensItsBacklog(t *testing.T
 		apitest.RequireNoError(t, socket.SetDeadline(time.Now().Add(apitest.Timeout)))
 		sockets = append(sockets, socket)
 	}
+	shedder.IsClusterOverloaded.Store(true)
 	bound.Start()
 	for _, socket := range sockets {
 		response, err := http.ReadResponse(bufio.NewReader(socket), nil)
 		apitest.RequireNoError(t, err)
 		if _ = response.Body.Close(); response.StatusCode != http.StatusServiceUnavailable || !response.Close {
 			t.Errorf("the response has status %d and Close %t, expected 503 and true", response.StatusCode, response.Close)
+		}
+		if header := response.Header.Get(publicapi.OverloadHeader); header != publicapi.ClusterOverload {
+			t.Errorf("%s is %q, expected %q", publicapi.OverloadHeader, header, publicapi.ClusterOverload)
 		}
 	}
 	if backlog := readBacklog(t, bound); backlog != shortBacklog {

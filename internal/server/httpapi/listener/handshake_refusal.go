@@ -2,8 +2,10 @@ package listener
 
 import (
 	"net"
+	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
 )
 
 // overloadAlertRecord is a plaintext TLS record of 2 bytes with a fatal alert (RFC 8446, section 5.1).
@@ -15,6 +17,13 @@ func (table *ConnectionTable) getHandshakeRefusal() []byte {
 		return overloadAlertRecord
 	}
 	return nil
+}
+
+// ReportClusterOverload adds publicapi.OverloadHeader if response refuses a read while the whole cluster is overloaded.
+func (response *Response) ReportClusterOverload(shedder *admission.Shedder) {
+	if shedder.IsClusterOverloaded.Load() && slices.Contains(response.ExtraHeaders, Header{Name: publicapi.ProblemHeader, Value: publicapi.ErrOverloaded.Type}) {
+		response.ExtraHeaders = append(slices.Clip(response.ExtraHeaders), Header{Name: publicapi.OverloadHeader, Value: publicapi.ClusterOverload})
+	}
 }
 
 // refuseHandshake closes socket, to which nothing has been written.

@@ -122,6 +122,24 @@ func TestRefusedReadsAreCountedAndStateAnOverloadOfTheCluster(t *testing.T) {
 	})
 }
 
+func TestFullNodeLearnsOfAnOverloadFromItsRefusalsAlone(t *testing.T) {
+	runOnEveryAdapter(t, func(f *fixture) {
+		const refusalCount = 8
+		f.Send("GET", publicapi.LivenessPath, "").ExpectStatus(200)
+		f.ConfigureBackend(func() { f.Backend.IsClusterOverloaded = true })
+		f.setFreeSlotCount(0)
+		for range refusalCount {
+			f.Send("GET", "/v1/kv/a", "").ExpectStatus(503)
+		}
+		f.ConfigureBackend(func() {
+			if f.Backend.RefusalCount != refusalCount {
+				f.Errorf("RefusalCount is %d, expected %d", f.Backend.RefusalCount, refusalCount)
+			}
+		})
+		f.Send("GET", "/v1/kv/a", "").ExpectStatus(503).ExpectHeader(publicapi.OverloadHeader, publicapi.ClusterOverload)
+	})
+}
+
 func TestQueuedHandshakesAreRefusedAndCounted(t *testing.T) {
 	const connectionCount = 20
 	var sockets []net.Conn

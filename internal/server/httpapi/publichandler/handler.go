@@ -3,7 +3,6 @@ package publichandler
 
 import (
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -71,7 +70,9 @@ func New(node *nodeaccess.Node, config Config, metrics *listener.RequestMetrics)
 func (handler *Handler) ServeRequest(request *listener.Request) listener.Response {
 	if !request.IsContinued {
 		handler.metrics.RequestCount.Add(1)
-		request.AdmitRequest()
+		if request.AdmitRequest(); request.IsRefused {
+			handler.reportRefusals(request.Connection.GetShedder())
+		}
 	}
 	moveParametersToHeaders(request)
 	if !request.IsContinued {
@@ -108,9 +109,8 @@ type requestSummary struct {
 // completeResponse names the cluster and the request in result, and counts it.
 func (handler *Handler) completeResponse(summary *requestSummary, result *listener.Response) {
 	result.ClusterID, result.RequestID = handler.node.ClusterID, summary.id
-	if isKeyRead := summary.operation == "read" || summary.operation == "batch"; isKeyRead && summary.shedder.IsClusterOverloaded.Load() &&
-		slices.Contains(result.ExtraHeaders, listener.Header{Name: publicapi.ProblemHeader, Value: publicapi.ErrOverloaded.Type}) {
-		result.ExtraHeaders = append(result.ExtraHeaders, listener.Header{Name: publicapi.OverloadHeader, Value: publicapi.ClusterOverload})
+	if summary.operation == "read" || summary.operation == "batch" {
+		result.ReportClusterOverload(summary.shedder)
 	}
 	if result.Status == http.StatusTooManyRequests || result.Status == http.StatusServiceUnavailable {
 		summary.monitor.CountRefusals(summary.keyCount)

@@ -38,6 +38,8 @@ type readCallState struct {
 	// See journal/hedge-storms.md.
 	isEarlyHedge, isDeclined bool
 	hasDeferredValue         bool
+	// hasWaitedForSlot is no sign of a saturated processor, because reads of blocked keys hold slots too.
+	hasWaitedForSlot bool
 	// operations belongs to the event loop. response is set before onReady if there is a deferred value.
 	operations api.Operations
 	response   *listener.Response
@@ -75,6 +77,7 @@ func (handler *Handler) StartResponses(responses []listener.PendingResponse) {
 		if admittedCount := call.acquireFreeSlots(0); admittedCount == len(call.reads) {
 			ranges = append(ranges, lookupRange{call, 0, admittedCount})
 		} else {
+			call.hasWaitedForSlot = true
 			go call.waitForSlots(admittedCount)
 		}
 	}
@@ -146,6 +149,9 @@ func (lookups lookupRange) start(operations api.Operations) {
 		call.operations, call.isDeclined = operations, call.isEarlyHedge && operations.ShouldDeclineHedge()
 	}
 	origin := call.origin.GetAPIOrigin()
+	if !call.hasWaitedForSlot {
+		origin.ProcessorWait = origin.Age
+	}
 	for index := lookups.startIndex; index < lookups.endIndex; index++ {
 		if origin.Age < listener.MaxReadAge && !call.isDeclined {
 			operations.Read(call.reads[index].newRequest(origin), call.lookups[index].finish)
@@ -221,11 +227,22 @@ func (call *readCall) waitForResponse() listener.Response {
 	}
 }
 
-// updateShedder runs on the event loop.
-func updateShedder(shedder *admission.Shedder, operations api.Operations) {
-	if isOverloaded := operations.CheckClusterOverload(shedder.TakeNewRefusalCount()); isOverloaded != shedder.IsClusterOverloaded.Load() {
+// reportRefusals follows a refusal, so that a node that admits nothing still detects an overload of the cluster at once.
+func (handler *Handler) reportRefusals(shedder *admission.Shedder) {
+	if count := shedder.TakeRefusalBatch(); count > 0 {
+		handler.node.Backend.Submit(func(operations api.Operations) { updateClusterOverload(shedder, operations, count) })
+	}
+}
+
+func updateClusterOverload(shedder *admission.Shedder, operations api.Operations, refusalCount int) {
+	if isOverloaded := operations.CheckClusterOverload(refusalCount); isOverloaded != shedder.IsClusterOverloaded.Load() {
 		shedder.IsClusterOverloaded.Store(isOverloaded)
 	}
+}
+
+// updateShedder runs on the event loop.
+func updateShedder(shedder *admission.Shedder, operations api.Operations) {
+	updateClusterOverload(shedder, operations, shedder.TakeNewRefusalCount())
 	if freeCount := operations.CountFreeReadSlots(); freeCount == math.MaxInt {
 		shedder.RemoveLimit()
 	} else {
