@@ -42,6 +42,8 @@ type Client struct {
 	repeats hedging.Limiter
 	// proposalRepeats is that of proposals, and is indexed by shard.
 	proposalRepeats []hedging.Limiter
+	// redirects holds the first recent wire.RefusalHotShard of each shard.
+	redirects map[wire.ShardID]redirect
 }
 
 // shardBreakers are separate, because a shard without a leader still serves reads.
@@ -53,6 +55,7 @@ type shardBreakers struct {
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, getMaxLinger func(groupSize int) time.Duration) *Client {
 	return &Client{
 		endpoint: endpoint, directory: shards, getMaxLinger: getMaxLinger, leaders: map[wire.ShardID]leaderHint{}, repeats: newRepeatBudget(),
+		redirects:       map[wire.ShardID]redirect{},
 		breakers:        make([]shardBreakers, shards.GetShardCount()+1),
 		proposalRepeats: slices.Repeat([]hedging.Limiter{{Balance: minProposalRepeatCapacity}}, shards.GetShardCount()+1),
 		readLatency:     hedging.Latency{Minimum: MinReadHedgeDelay, DeviationCount: 4},

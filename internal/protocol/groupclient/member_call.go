@@ -25,7 +25,7 @@ type MemberCall struct {
 	SelectRelay func(group wire.GroupAddress) wire.NodeID
 	// SlotWidth, if above 1, is the number of members that share each time slot.
 	SlotWidth uint8
-	// IsShardHot gives every member equal slots, because this shard then causes most of the load of each.
+	// IsShardHot ignores the other groups of each member, because this shard then causes most of the load of each.
 	IsShardHot bool
 	// Trace, unless nil, is charged for the call.
 	Trace *rpc.Trace
@@ -114,7 +114,7 @@ func (call *memberCall) selectMember(group wire.GroupAddress) wire.NodeID {
 		if call.SlotWidth > 1 {
 			first = c.endpoint.Random.IntN(int(call.SlotWidth))
 		}
-		ordered := orderSlotMembers(members, group.ID, c.getSlot(), func(node wire.NodeID) bool { return !call.IsShardHot && c.hasMaxGroupCount(node) })
+		ordered := orderSlotMembers(members, group.ID, c.getSlot(), call.isLoaded)
 		if len(call.tried) < NearAttemptCount {
 			c.moveNearFirst(call.Shard, ordered)
 		}
@@ -135,6 +135,9 @@ func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress) {
 	call.race.Call(node, request, func(reply wire.Value) {
 		refusal, isRefusal := reply.(*wire.Refusal)
 		if !isRefusal || refusal.Reason == wire.RefusalHotShard {
+			if isRefusal {
+				call.client.recordRedirect(call.Shard, node)
+			}
 			call.client.repeats.RecordCall()
 			call.race.Finish()
 			call.Trace.ChargeReply(call.Trace.ExplainWait(), wire.WaitTransit)

@@ -19,7 +19,32 @@ const (
 	// Above maxBalancedShardCount, a node learns of other shards' rotations seconds late. Nodes would then disagree on the
 	// groups of a member, and so on the member of a slot, which costs barriers. See journal/load-ratio.md.
 	maxBalancedShardCount = 16
+	// redirectLifetime is the window of the load ratio (A3).
+	redirectLifetime = 10 * time.Second
 )
+
+// redirect names a member that has received more single reads of a hot shard than it serves.
+type redirect struct {
+	member    wire.NodeID
+	expiresAt time.Duration
+}
+
+func (c *Client) recordRedirect(shard wire.ShardID, member wire.NodeID) {
+	if now := c.endpoint.Clock.Now(); now >= c.redirects[shard].expiresAt {
+		c.redirects[shard] = redirect{member, now + redirectLifetime}
+	}
+}
+
+// isLoaded reports whether member should serve fewer slots. At the onset of a hot shard, the first reads of all
+// coordinators reach one member, before any of them can know of the others.
+func (call *memberCall) isLoaded(member wire.NodeID) bool {
+	c := call.client
+	if !call.IsShardHot {
+		return c.hasMaxGroupCount(member)
+	}
+	last := c.redirects[call.Shard]
+	return member == last.member && c.endpoint.Clock.Now() < last.expiresAt
+}
 
 func (c *Client) getSlot() uint64 {
 	return c.endpoint.GetSlotTimestamp() / uint64(SlotDuration.Milliseconds())
