@@ -21,7 +21,7 @@ import (
 const (
 	// stepTimeout bounds each get, put and proposal of a rewrite.
 	stepTimeout = 3 * time.Second
-	// maxRunningRewrites bounds the rewrites that one node runs for leaders.
+	// maxRunningRewrites bounds the jobs that one node runs for leaders.
 	maxRunningRewrites = 8
 	// copyParallelism bounds the pages or batches of values that one flush or relocation moves at a time, so that it yields to
 	// reads. An import, which an operator is waiting for, uses importParallelism.
@@ -73,6 +73,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 		schedules: map[wire.ShardID]*schedule{}, deletionQueues: map[wire.ShardID]*deletionQueue{},
 	}
 	rpc.Handle(endpoint, m.handleRewrite)
+	rpc.Handle(endpoint, m.handleValueOffload)
 	rpc.Handle(endpoint, m.handleRepair)
 	rpc.Handle(endpoint, m.handleAdmission)
 	rpc.Handle(endpoint, m.handleReleaseValue)
@@ -128,14 +129,14 @@ func (m *Maintainer) loadRewrite(view *wire.View, done func(*rewrite, error)) {
 	})
 }
 
-// serveRewrite runs work on the records of view, and sends reply if it succeeds.
-func (m *Maintainer) serveRewrite(caller rpc.Caller, view *wire.View, reply wire.Value, work func(r *rewrite, done func(error))) {
-	if m.runningCount >= maxRunningRewrites || len(view.Pages) == 0 || !m.directory.HasShard(view.Shard) || m.directory.Catalog.Version < view.CatalogFloor {
+// serveJob runs work for the leader of shard, and sends reply if it succeeds.
+func (m *Maintainer) serveJob(caller rpc.Caller, shard wire.ShardID, catalogFloor wire.Version, reply wire.Value, work func(done func(error))) {
+	if m.runningCount >= maxRunningRewrites || !m.directory.HasShard(shard) || m.directory.Catalog.Version < catalogFloor {
 		caller.Refuse(wire.RefusalOverloaded)
 		return
 	}
 	m.runningCount++
-	finish := func(err error) {
+	work(func(err error) {
 		if m.runningCount--; errors.Is(err, api.ErrDiskFull) {
 			caller.Refuse(wire.RefusalDiskFull)
 		} else if err != nil {
@@ -143,13 +144,34 @@ func (m *Maintainer) serveRewrite(caller rpc.Caller, view *wire.View, reply wire
 		} else {
 			caller.Reply(reply)
 		}
+	})
+}
+
+// getJobError takes the answer of serveJob with a wire.Acknowledgement, or nil.
+func getJobError(reply wire.Value) error {
+	if _, isDone := reply.(*wire.Acknowledgement); isDone {
+		return nil
 	}
-	m.loadRewrite(view, func(r *rewrite, err error) {
-		if err != nil {
-			finish(err)
-		} else {
-			work(r, finish)
-		}
+	if refusal, isRefusal := reply.(*wire.Refusal); isRefusal && refusal.Reason == wire.RefusalDiskFull {
+		return api.ErrDiskFull
+	}
+	return api.ErrUnavailable
+}
+
+// serveRewrite is serveJob for work on the records of view.
+func (m *Maintainer) serveRewrite(caller rpc.Caller, view *wire.View, reply wire.Value, work func(r *rewrite, done func(error))) {
+	if len(view.Pages) == 0 {
+		caller.Refuse(wire.RefusalOverloaded)
+		return
+	}
+	m.serveJob(caller, view.Shard, view.CatalogFloor, reply, func(done func(error)) {
+		m.loadRewrite(view, func(r *rewrite, err error) {
+			if err != nil {
+				done(err)
+			} else {
+				work(r, done)
+			}
+		})
 	})
 }
 

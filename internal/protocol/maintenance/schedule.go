@@ -2,10 +2,12 @@ package maintenance
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -282,11 +284,11 @@ func (m *Maintainer) startJob(s *schedule, state *index.State, page *wire.Page, 
 		m.scheduleIfLeader(request.View.Shard)
 	}
 	m.callWorker(request, timeout, func(reply wire.Value) {
-		if refusal, isRefusal := reply.(*wire.Refusal); isRefusal && refusal.Reason == wire.RefusalDiskFull {
+		err := getJobError(reply)
+		if errors.Is(err, api.ErrDiskFull) {
 			m.store.ReportFullDisks(request.View.Shard)
 		}
-		_, isRewritten := reply.(*wire.Acknowledgement)
-		finishJob(isRewritten)
+		finishJob(err == nil)
 	})
 }
 

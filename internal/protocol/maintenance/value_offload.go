@@ -9,6 +9,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -40,34 +41,60 @@ func (m *Maintainer) scheduleValueOffload(s *schedule, state *index.State) {
 	}
 	s.nextValueOffloadAt = math.MaxInt64
 	size := min(state.GetFreshSize()-m.getRetainedFreshSize(), maxValueOffloadSize)
-	shard, offload := state.Shard, &wire.ValueOffload{Records: state.GetOldestFreshRecords(size), CatalogVersion: m.getRosterVersion()}
-	binary.BigEndian.PutUint64(offload.ID[:], uint64(state.Metadata.WriteIDTime.Add(valueOffloadIDLead))<<16)
-	binary.BigEndian.PutUint64(offload.ID[8:], m.endpoint.Random.Uint64())
-	finish := func(_ wire.Result, err error) {
+	request := wire.ValueOffloadRequest{
+		Shard: state.Shard, Records: state.GetOldestFreshRecords(size), IDTime: state.Metadata.WriteIDTime.Add(valueOffloadIDLead),
+		CatalogFloor: state.Metadata.CatalogVersion, IsDeferrable: size <= m.config.FreshBudget,
+	}
+	runOffload := m.runValueOffload
+	if m.endpoint.GetActiveFormat() >= wire.SafetyFormat {
+		runOffload = m.delegateValueOffload
+	}
+	runOffload(request, func(err error) {
+		if errors.Is(err, api.ErrDiskFull) {
+			m.store.ReportFullDisks(request.Shard)
+		}
 		if s.nextValueOffloadAt = 0; err != nil {
 			s.nextValueOffloadAt = m.endpoint.Clock.Now() + failureBackoff
 		}
-		m.scheduleIfLeader(shard)
-	}
+		m.scheduleIfLeader(request.Shard)
+	})
+}
+
+// delegateValueOffload has a random node run each batch of request, so that the leader sends a value once, and not to each holder.
+func (m *Maintainer) delegateValueOffload(request wire.ValueOffloadRequest, done func(error)) {
+	batches := selectBatches(request.Records, func(*wire.Record) bool { return true })
+	rpc.RunParallel(len(batches), maxFlushJobs, func(position int, done func(error)) {
+		part := request
+		part.Records = nil
+		for _, record := range batches[position] {
+			part.Records = append(part.Records, *record)
+		}
+		m.callWorker(&part, flushTimeout, func(reply wire.Value) { done(getJobError(reply)) })
+	}, done)
+}
+
+func (m *Maintainer) handleValueOffload(caller rpc.Caller, request *wire.ValueOffloadRequest) {
+	m.serveJob(caller, request.Shard, request.CatalogFloor, &wire.Acknowledgement{}, func(done func(error)) { m.runValueOffload(*request, done) })
+}
+
+func (m *Maintainer) runValueOffload(request wire.ValueOffloadRequest, done func(error)) {
+	shard, offload := request.Shard, &wire.ValueOffload{Records: request.Records, CatalogVersion: m.getRosterVersion()}
+	binary.BigEndian.PutUint64(offload.ID[:], uint64(request.IDTime)<<16)
+	binary.BigEndian.PutUint64(offload.ID[8:], m.endpoint.Random.Uint64())
 	newOperation := func() pstore.Operation {
 		operation := m.newOperation(shard)
-		operation.IsFeedValue = true
-		// A backlog is settled without delay.
-		if size <= m.config.FreshBudget {
+		if operation.IsFeedValue = true; request.IsDeferrable {
 			operation.SyncDelay = valueOffloadSyncDelay
 		}
 		return operation
 	}
 	var copies newCopies
 	m.storeInlineValues(newOperation, offload.Records, &copies, func(err error) {
-		if err == nil {
-			m.groups.Propose(shard, wire.ClassMaintenance, copies.newCommand(offload, 0), m.newOperation(shard).Deadline, finish)
+		if err != nil {
+			m.objects.DeleteLater(shard, copies.values...)
+			done(err)
 			return
 		}
-		if errors.Is(err, api.ErrDiskFull) {
-			m.store.ReportFullDisks(shard)
-		}
-		m.objects.DeleteLater(shard, copies.values...)
-		finish(wire.Result{}, err)
+		m.groups.Propose(shard, wire.ClassMaintenance, copies.newCommand(offload, 0), m.newOperation(shard).Deadline, func(_ wire.Result, err error) { done(err) })
 	})
 }

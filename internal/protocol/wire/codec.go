@@ -127,6 +127,7 @@ var messageTypes = []Value{
 	new(PollRequest), new(PollResults), new(ChangedKeysRequest), new(ChangedKeys),
 	new(PermitRequest), new(PermitGrant),
 	new(ChangesRequest), new(ChangesReply),
+	new(ValueOffloadRequest),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

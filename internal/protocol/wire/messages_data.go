@@ -1,6 +1,6 @@
 package wire
 
-//msgp:tuple FetchCopyRequest
+//msgp:tuple FetchCopyRequest ValueOffloadRequest
 //msgp:tuple ObjectID PutRequest GetRequest GetReply LookupRequest LookupReply DeleteNotice ReadRequest ReadReply
 //msgp:vartuple Deletion
 //msgp:tuple ViewRequest View ImportView RewriteRequest StatusRequest ShardStatus GossipRequest DirectoryUpdate CatalogRequest
@@ -174,6 +174,20 @@ type RewriteRequest struct {
 	// IsDeferrable lets a relocation take about a second longer, for fewer syncs and datagrams.
 	IsDeferrable bool
 }
+
+// ValueOffloadRequest asks any node to store fresh values in the p-store, and to propose their ValueOffload.
+type ValueOffloadRequest struct {
+	Shard   ShardID
+	Records []Record
+	// IDTime is the time in ValueOffload.ID. The receiver draws the rest, because each execution has copies of its own.
+	IDTime Timestamp
+	// CatalogFloor is the shard's ShardMetadata.CatalogVersion.
+	CatalogFloor Version
+	// IsDeferrable is that of a RewriteRequest.
+	IsDeferrable bool
+}
+
+func (ValueOffloadRequest) getFirstFormat() Format { return SafetyFormat }
 
 // StatusRequest asks a member for its ShardStatus.
 type StatusRequest struct {
