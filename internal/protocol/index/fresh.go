@@ -19,11 +19,11 @@ func GetFreshValueSize(record *wire.Record) int {
 // GetFreshSize returns the part of GetRecentSize that is fresh values.
 func (s *State) GetFreshSize() int { return s.recent.GetFreshSize() }
 
-// GetOldestFreshRecords returns the fresh records that were written first, until their values reach size bytes.
-func (s *State) GetOldestFreshRecords(size int) (oldest []wire.Record) {
+// GetOldestFreshRecords returns the fresh records that were written first from firstVersion on, until their values reach size bytes.
+func (s *State) GetOldestFreshRecords(firstVersion wire.Version, size int) (oldest []wire.Record) {
 	var fresh []*wire.Record
 	s.recent.VisitRecords("", "", func(record *wire.Record) {
-		if GetFreshValueSize(record) > 0 {
+		if GetFreshValueSize(record) > 0 && record.Version >= firstVersion {
 			fresh = append(fresh, record)
 		}
 	})

@@ -127,7 +127,7 @@ func (m *Maintainer) startRepair(s *schedule, shard wire.ShardID, page *wire.Pag
 		return
 	}
 	s.busyUntil[seed] = m.endpoint.Clock.Now() + relocateTimeout
-	m.callWorker(&wire.RepairRequest{View: *state.GetView(page.Start, 1, 0)}, relocateTimeout, func(reply wire.Value) {
+	m.callWorker(m.directory.Catalog.Roster.Order, &wire.RepairRequest{View: *state.GetView(page.Start, 1, 0)}, relocateTimeout, func(reply wire.Value) {
 		s.busyUntil[seed] = m.endpoint.Clock.Now() + planInterval
 		if cost, isRepaired := reply.(*wire.RepairReply); !isRepaired {
 			s.repair.failureCounts[seed]++

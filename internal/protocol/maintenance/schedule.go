@@ -283,7 +283,7 @@ func (m *Maintainer) startJob(s *schedule, state *index.State, page *wire.Page, 
 		}
 		m.scheduleIfLeader(request.View.Shard)
 	}
-	m.callWorker(request, timeout, func(reply wire.Value) {
+	m.callWorker(m.directory.Catalog.Roster.Order, request, timeout, func(reply wire.Value) {
 		err := getJobError(reply)
 		if errors.Is(err, api.ErrDiskFull) {
 			m.store.ReportFullDisks(request.View.Shard)
@@ -292,9 +292,9 @@ func (m *Maintainer) startJob(s *schedule, state *index.State, page *wire.Page, 
 	})
 }
 
-// callWorker sends request to a random node, and passes done its reply, or nil after timeout.
-func (m *Maintainer) callWorker(request wire.Value, timeout time.Duration, done func(wire.Value)) {
-	m.findWorker(func(worker wire.NodeID) {
+// callWorker sends request to a random one of nodes, and passes done its reply, or nil after timeout.
+func (m *Maintainer) callWorker(nodes []wire.NodeID, request wire.Value, timeout time.Duration, done func(wire.Value)) {
+	m.findWorker(nodes, func(worker wire.NodeID) {
 		race := &rpc.Race{Class: wire.ClassMaintenance, Delay: timeout, Deadline: m.endpoint.Clock.Now() + timeout}
 		race.OnTimeout = func() { done(nil) }
 		race.RunRound = func(int) {
@@ -307,14 +307,14 @@ func (m *Maintainer) callWorker(request wire.Value, timeout time.Duration, done 
 	})
 }
 
-// findWorker passes done a random node that answers a probe now, or else this node. A job is too costly
+// findWorker passes done a random one of nodes that answers a probe now, or else this node. A job is too costly
 // to hedge, and one that went to a blocked node would hold its page until it timed out.
-func (m *Maintainer) findWorker(done func(wire.NodeID)) {
+func (m *Maintainer) findWorker(nodes []wire.NodeID, done func(wire.NodeID)) {
 	race := &rpc.Race{Class: wire.ClassMaintenance, Latency: &m.endpoint.RoundTrip.Excess, Deadline: m.endpoint.Clock.Now() + 4*m.endpoint.RoundTrip.GetTimeout()}
 	race.OnTimeout = func() { done(m.endpoint.Self) }
 	race.RunRound = func(int) {
 		node := m.endpoint.Self
-		if nodes := m.directory.Catalog.Roster.Order; len(nodes) > 0 {
+		if len(nodes) > 0 {
 			node = nodes[m.endpoint.Random.IntN(len(nodes))]
 		}
 		if m.endpoint.IsSuspected(node) {

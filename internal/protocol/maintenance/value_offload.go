@@ -41,49 +41,48 @@ func (m *Maintainer) scheduleValueOffload(s *schedule, state *index.State) {
 	}
 	s.nextValueOffloadAt = math.MaxInt64
 	size := min(state.GetFreshSize()-m.getRetainedFreshSize(), maxValueOffloadSize)
-	request := wire.ValueOffloadRequest{
-		Shard: state.Shard, Records: state.GetOldestFreshRecords(size), IDTime: state.Metadata.WriteIDTime.Add(valueOffloadIDLead),
-		CatalogFloor: state.Metadata.CatalogVersion, IsDeferrable: size <= m.config.FreshBudget,
-	}
-	runOffload := m.runValueOffload
-	if m.endpoint.GetActiveFormat() >= wire.SafetyFormat {
-		runOffload = m.delegateValueOffload
-	}
-	runOffload(request, func(err error) {
+	shard := state.Shard
+	finish := func(err error) {
 		if errors.Is(err, api.ErrDiskFull) {
-			m.store.ReportFullDisks(request.Shard)
+			m.store.ReportFullDisks(shard)
 		}
 		if s.nextValueOffloadAt = 0; err != nil {
 			s.nextValueOffloadAt = m.endpoint.Clock.Now() + failureBackoff
 		}
-		m.scheduleIfLeader(request.Shard)
-	})
+		m.scheduleIfLeader(shard)
+	}
+	request := &wire.ValueOffloadRequest{Group: m.directory.GetDescriptor(shard).Group, FirstVersion: state.GetOldestFreshRecords(0, 1)[0].Version, Size: size}
+	if m.endpoint.GetActiveFormat() < wire.SafetyFormat {
+		m.runValueOffload(state, request, finish)
+		return
+	}
+	// Every member has the values, and the leader's link carries the appends already.
+	m.callWorker(m.directory.GetMembers(shard), request, flushTimeout, func(reply wire.Value) { finish(getJobError(reply)) })
 }
 
-// delegateValueOffload has a random node run each batch of request, so that the leader sends a value once, and not to each holder.
-func (m *Maintainer) delegateValueOffload(request wire.ValueOffloadRequest, done func(error)) {
-	batches := selectBatches(request.Records, func(*wire.Record) bool { return true })
-	rpc.RunParallel(len(batches), maxFlushJobs, func(position int, done func(error)) {
-		part := request
-		part.Records = nil
-		for _, record := range batches[position] {
-			part.Records = append(part.Records, *record)
-		}
-		m.callWorker(&part, flushTimeout, func(reply wire.Value) { done(getJobError(reply)) })
-	}, done)
-}
-
+// handleValueOffload needs no barrier: a value that has been replaced meanwhile only makes its copies garbage.
 func (m *Maintainer) handleValueOffload(caller rpc.Caller, request *wire.ValueOffloadRequest) {
-	m.serveJob(caller, request.Shard, request.CatalogFloor, &wire.Acknowledgement{}, func(done func(error)) { m.runValueOffload(*request, done) })
+	state := m.store.GetAppliedState(request.Group)
+	if state == nil {
+		caller.Refuse(wire.RefusalUnavailable)
+		return
+	}
+	m.serveJob(caller, state.Shard, state.Metadata.CatalogVersion, &wire.Acknowledgement{}, func(done func(error)) { m.runValueOffload(state, request, done) })
 }
 
-func (m *Maintainer) runValueOffload(request wire.ValueOffloadRequest, done func(error)) {
-	shard, offload := request.Shard, &wire.ValueOffload{Records: request.Records, CatalogVersion: m.getRosterVersion()}
-	binary.BigEndian.PutUint64(offload.ID[:], uint64(request.IDTime)<<16)
+func (m *Maintainer) runValueOffload(state *index.State, request *wire.ValueOffloadRequest, done func(error)) {
+	shard, offload := state.Shard, &wire.ValueOffload{Records: state.GetOldestFreshRecords(request.FirstVersion, request.Size), CatalogVersion: m.getRosterVersion()}
+	if len(offload.Records) == 0 {
+		done(api.ErrUnavailable)
+		return
+	}
+	binary.BigEndian.PutUint64(offload.ID[:], uint64(state.Metadata.WriteIDTime.Add(valueOffloadIDLead))<<16)
 	binary.BigEndian.PutUint64(offload.ID[8:], m.endpoint.Random.Uint64())
 	newOperation := func() pstore.Operation {
 		operation := m.newOperation(shard)
-		if operation.IsFeedValue = true; request.IsDeferrable {
+		operation.IsFeedValue = true
+		// A backlog is settled without delay.
+		if request.Size <= m.config.FreshBudget {
 			operation.SyncDelay = valueOffloadSyncDelay
 		}
 		return operation

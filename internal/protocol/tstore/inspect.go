@@ -9,6 +9,14 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
+// GetAppliedState returns the state of this node in the group of address, which may be stale, or nil.
+func (s *Store) GetAppliedState(address wire.GroupAddress) *index.State {
+	if g := s.findGroup(address); g != nil && !g.isRetired && !g.machine.isSealed() {
+		return g.machine.state
+	}
+	return nil
+}
+
 // ServeBehindBarrier runs serve with a state that is current for every key, or refuses caller.
 func (s *Store) ServeBehindBarrier(caller rpc.Caller, address wire.GroupAddress, serve func(*index.State)) {
 	s.PassBarrier(address, Reader{From: caller.Node, NeedsAllKeys: true, Done: func(state *index.State, refusal *wire.Refusal) {

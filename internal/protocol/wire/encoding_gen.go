@@ -14417,20 +14417,15 @@ func (z *ValueOffload) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ValueOffloadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendUint16(o, uint16(z.Shard))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
-	for za0001 := range z.Records {
-		o, err = z.Records[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Records", za0001)
-			return
-		}
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
 	}
-	o = msgp.AppendInt64(o, int64(z.IDTime))
-	o = msgp.AppendUint64(o, uint64(z.CatalogFloor))
-	o = msgp.AppendBool(o, z.IsDeferrable)
+	o = msgp.AppendUint64(o, uint64(z.FirstVersion))
+	o = msgp.AppendInt(o, z.Size)
 	return
 }
 
@@ -14442,58 +14437,27 @@ func (z *ValueOffloadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Group.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
 		return
 	}
 	{
-		var zb0002 uint16
-		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Shard")
+			err = msgp.WrapError(err, "FirstVersion")
 			return
 		}
-		z.Shard = ShardID(zb0002)
+		z.FirstVersion = Version(zb0002)
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	z.Size, bts, err = msgp.ReadIntBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Records")
-		return
-	}
-	if cap(z.Records) >= int(zb0003) {
-		z.Records = (z.Records)[:zb0003]
-	} else {
-		z.Records = make([]Record, zb0003)
-	}
-	for za0001 := range z.Records {
-		bts, err = z.Records[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Records", za0001)
-			return
-		}
-	}
-	{
-		var zb0004 int64
-		zb0004, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IDTime")
-			return
-		}
-		z.IDTime = Timestamp(zb0004)
-	}
-	{
-		var zb0005 uint64
-		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CatalogFloor")
-			return
-		}
-		z.CatalogFloor = Version(zb0005)
-	}
-	z.IsDeferrable, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsDeferrable")
+		err = msgp.WrapError(err, "Size")
 		return
 	}
 	o = bts
@@ -14502,11 +14466,7 @@ func (z *ValueOffloadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ValueOffloadRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Records {
-		s += z.Records[za0001].Msgsize()
-	}
-	s += msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Group.Msgsize() + msgp.Uint64Size + msgp.IntSize
 	return
 }
 

@@ -24,7 +24,7 @@ const (
 	//   - A deletion has its time, so that none from a lost history applies after a generation switch.
 	//   - A token records the delegation whose quotas it shares.
 	//   - An imported token records its importer, and a revocation deletes what that has imported since the plan.
-	//   - A leader has other nodes run its value offloads.
+	//   - A leader has other members run its value offloads.
 	SafetyFormat = 8
 
 	// ReleaseFormat is the newest format of a build without the tag nextformat. That tag adds one, in nextformat.go.

@@ -175,16 +175,13 @@ type RewriteRequest struct {
 	IsDeferrable bool
 }
 
-// ValueOffloadRequest asks any node to store fresh values in the p-store, and to propose their ValueOffload.
+// ValueOffloadRequest asks a member to store its oldest fresh values in the p-store, and to propose their ValueOffload.
 type ValueOffloadRequest struct {
-	Shard   ShardID
-	Records []Record
-	// IDTime is the time in ValueOffload.ID. The receiver draws the rest, because each execution has copies of its own.
-	IDTime Timestamp
-	// CatalogFloor is the shard's ShardMetadata.CatalogVersion.
-	CatalogFloor Version
-	// IsDeferrable is that of a RewriteRequest.
-	IsDeferrable bool
+	Group GroupAddress
+	// FirstVersion is that of the leader's oldest fresh value. A lagging member skips the earlier ones.
+	FirstVersion Version
+	// Size is the total size of the values, in bytes.
+	Size int
 }
 
 func (ValueOffloadRequest) getFirstFormat() Format { return SafetyFormat }
