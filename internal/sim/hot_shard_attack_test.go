@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
@@ -24,6 +26,7 @@ var (
 	hotNodeCount     = flag.Int("hot.nodes", 0, "run TestHotShardWithAFullState with this node count and the default group size")
 	hotSecondCount   = flag.Int("hot.seconds", loadWindowSeconds, "the virtual duration of the attack of TestHotShardWithAFullState")
 	hotRangeKeyCount = flag.Int("hot.range-keys", 20_000, "the number of stored keys in the range of the attack moving-range")
+	hotIsCold        = flag.Bool("hot.cold", false, "attack a shard without a popular key, from the start of a slot")
 	hotEpochDuration = flag.Duration("hot.epoch", 20*time.Second, "the epoch of TestHotShardWithAFullState, whose attack starts after 17 s")
 )
 
@@ -88,8 +91,18 @@ func (r *hotShardRun) getStoredKey(position int) (key string, expected []byte) {
 	return r.content.keys[position], r.content.getCurrentValue(position)
 }
 
+// selectAttackedShard returns the shard of the most-read key of scalePhase.drawKey. With -hot.cold, it is another one.
+func selectAttackedShard(shardCount int) (shard wire.ShardID) {
+	isSeen := map[wire.ShardID]bool{}
+	for key := history.KeyIndex(firstScaleKey); len(isSeen) == 0 || *hotIsCold && len(isSeen) < shardCount; key++ {
+		shard = wire.GetShard(sim.GetKeyName(key), shardCount)
+		isSeen[shard] = true
+	}
+	return shard
+}
+
 func startHotShardRun(t *testing.T, nodeCount, shardCount, groupSize int) *hotShardRun {
-	content := newHotShardContent(shardCount)
+	content := newHotShardContent(selectAttackedShard(shardCount), shardCount)
 	config := sim.Config{
 		Seed: *profileSeedFlag, NodeCount: nodeCount, ShardCount: shardCount, CacheSize: 16 << 20,
 		Settings: wire.Settings{EpochDuration: *hotEpochDuration, RelocationPeriod: 24 * time.Hour, IsRelocationPaused: true},
@@ -235,6 +248,9 @@ func (r *hotShardRun) runAttack(attack hotShardAttack) {
 	r.startDesignWrites(r.healthy, r.drawKey)
 	for range 2 {
 		r.runSecond(nil)
+	}
+	if *hotIsCold {
+		r.RunFor(groupclient.SlotDuration - r.Now()%groupclient.SlotDuration)
 	}
 	for _, node := range nodes[:len(nodes)/10] {
 		r.GetMachine(node).LossRate = 1

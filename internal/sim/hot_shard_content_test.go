@@ -27,9 +27,8 @@ type hotShardContent struct {
 	isRecent        map[int]bool
 }
 
-// newHotShardContent returns the shard of the most-read key of scalePhase.drawKey.
-func newHotShardContent(shardCount int) *hotShardContent {
-	c := &hotShardContent{shard: wire.GetShard(sim.GetKeyName(firstScaleKey), shardCount), shardCount: shardCount, isRecent: map[int]bool{}}
+func newHotShardContent(shard wire.ShardID, shardCount int) *hotShardContent {
+	c := &hotShardContent{shard: shard, shardCount: shardCount, isRecent: map[int]bool{}}
 	for position := range keysPerShard {
 		c.keys = append(c.keys, c.completeKey(sim.GetKeyName(history.KeyIndex(firstScaleKey+position*shardCount))+"/key-of-a-typical-length-"))
 	}
