@@ -212,11 +212,14 @@ func TestAttackersStayBelowAMajority(t *testing.T) {
 
 func TestProbingByDelayStaysBelowAMajority(t *testing.T) {
 	config := newConfig(256)
-	s := startSimulation(t, config, 1)
-	s.trialDelay = 3 * time.Millisecond
 	var violation error
-	if count := s.measureCoverage(bayesianStrategy{NewEstimator(config, s.random)}, SlotDuration, time.Minute); count >= placement.GetMajority(config.GroupSize) {
-		violation = fmt.Errorf("the attacker found %d of %d members", count, config.GroupSize)
+	// About two seeds in five reach a majority.
+	for seed := uint64(1); seed <= 12 && violation == nil; seed++ {
+		s := startSimulation(t, config, seed)
+		s.trialDelay = 3 * time.Millisecond
+		if count := s.measureCoverage(bayesianStrategy{NewEstimator(config, s.random)}, SlotDuration, time.Minute); count >= placement.GetMajority(config.GroupSize) {
+			violation = fmt.Errorf("seed %d: the attacker found %d of %d members", seed, count, config.GroupSize)
+		}
 	}
 	knownbug.ExpectFailure(t, "bug-probing-by-delay", violation)
 }

@@ -54,6 +54,7 @@ func (q *readQueue) startBarrier(readers []Reader) {
 		RunRound: b.runRound, OnTimeout: b.fail, Breaker: &q.breaker,
 	}
 	q.endpoint.Counters.Barriers++
+	q.roundTrip.addSample(q.endpoint.RoundTrip.Excess.GetMean())
 	q.endpoint.StartRace(&b.race)
 	for _, reader := range b.readers {
 		q.startPrefetch(&reader)

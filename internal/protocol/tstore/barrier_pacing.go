@@ -7,40 +7,39 @@ import (
 )
 
 // A barrier costs a datagram to and from many members, so barriers are paced in proportion to that number: hardly at
-// all in a group of 3. See journal/pacing.md and journal/datagrams.md.
+// all in a group of 3. See journal/barrier-budget.md.
 const (
-	// The interval between barriers is barrierIntervalPerPeer for each peer after the first. On slow or busy nodes
-	// it is a round trip for each peersPerRoundTrip peers.
+	// The least interval between barriers is barrierIntervalPerPeer for each peer after the first.
 	barrierIntervalPerPeer  = 400 * time.Microsecond
-	peersPerRoundTrip       = 4
 	minLocalBarrierInterval = 200 * time.Microsecond
 	minBarrierInterval      = 6 * time.Millisecond
-	maxBarrierInterval      = 20 * time.Millisecond
 	// Members that share a slot share its rate of barriers too, up to maxWideSlotBarrierInterval.
 	maxWideSlotBarrierInterval = 30 * time.Millisecond
 	// maxCongestedBarrierInterval lets about two barriers serve a slot whose readers the queues have spread out.
 	maxCongestedBarrierInterval = groupclient.SlotDuration * 5 / 2
 	maxRunningBarriers          = 6
+	// maxRunningSharedBarriers cover most of a slot. If none of them has a majority yet, further ones would only add retries.
+	maxRunningSharedBarriers = 3
 )
 
 const (
-	// A busy member waits busyIntervalPerPeer for each peer, up to maxBusyInterval. That is four barriers a slot in a group
-	// of 27, and three in a larger one or with more spares. The last one also takes the readers just after the slot's end.
-	busyIntervalPerPeer = 1750 * time.Microsecond
-	maxBusyInterval     = groupclient.SlotDuration * 35 / 100
-	// Below busySlotReaderCount readers in a slot, the interval falls in proportion. A few clients that each wait for their
-	// previous read gain nothing from a longer one.
-	busySlotReaderCount = 50
-	// A barrier that readersPerPeer readers for each of its peers share is cheap, so it need not wait for more.
-	readersPerPeer = 4
-	// maxRunningBusyBarriers cover most of a slot. If none of them has a majority yet, further ones would only add retries.
-	maxRunningBusyBarriers = 3
+	// A slot has one barrier for each readersPerBarrier of its readers.
+	readersPerBarrier = 24
+	// The barriers of a slot send at most maxSlotRequestCount requests, or one for each readersPerRequest readers if that is more.
+	maxSlotRequestCount, readersPerRequest = 128, 4
+	// On slow or busy machines, the interval is at least roundTripsPerInterval round trips, up to maxSlowBarrierInterval.
+	roundTripsPerInterval  = 5
+	maxSlowBarrierInterval = groupclient.SlotDuration / 3
+	// minPacingRoundTrip stands for any shorter round trip.
+	minPacingRoundTrip = 800 * time.Microsecond
+	// The last barrier of a slot starts a round trip and slotEndMargin after the slot's end, or maxSlotEndDelay if that is earlier.
+	slotEndMargin, maxSlotEndDelay = 2 * time.Millisecond, 20 * time.Millisecond
 )
 
 // readerRateEstimator counts the readers of this member's slots. Those are seconds apart, and between them come a few
 // hedges, which say nothing about the next slot. So it keeps the highest recent count.
 type readerRateEstimator struct {
-	windowEnd, peakEnd time.Duration
+	windowStart, peakEnd time.Duration
 	// peakCount is the number of readers to expect in a slot.
 	count, peakCount int
 }
@@ -48,8 +47,8 @@ type readerRateEstimator struct {
 func (e *readerRateEstimator) countReader(now time.Duration) {
 	// A window also covers the readers that skewed clocks and delays move out of the slot.
 	const windowDuration, peakDuration = groupclient.SlotDuration * 3 / 2, 100 * groupclient.SlotDuration
-	if now >= e.windowEnd {
-		e.windowEnd, e.count = now+windowDuration, 0
+	if e.count == 0 || now >= e.windowStart+windowDuration {
+		e.windowStart, e.count = now, 0
 	}
 	if e.count++; now >= e.peakEnd {
 		e.peakCount = 0
@@ -60,18 +59,61 @@ func (e *readerRateEstimator) countReader(now time.Duration) {
 	}
 }
 
-// getSharingInterval returns the interval that lets slotReaderCount readers share barriers of peerCount requests.
-func getSharingInterval(slotReaderCount, peerCount int) time.Duration {
-	busyInterval := min(time.Duration(peerCount)*busyIntervalPerPeer, maxBusyInterval)
-	fillTime := time.Duration(readersPerPeer*peerCount) * groupclient.SlotDuration / time.Duration(max(1, slotReaderCount))
-	return min(time.Duration(min(slotReaderCount, busySlotReaderCount))*busyInterval/busySlotReaderCount, fillTime)
+// predictCount returns peakCount, or the count that the current slot reaches at its rate so far, if that slot has set the peak.
+// A member's first slot would otherwise get the long interval of a slot with few readers.
+func (e *readerRateEstimator) predictCount(now time.Duration) int {
+	if e.count < e.peakCount {
+		return e.peakCount
+	}
+	return max(e.count, int(time.Duration(e.count-1)*groupclient.SlotDuration/max(now-e.windowStart, minBarrierInterval)))
+}
+
+// roundTripSmoother averages the node's mean round trip over the last barriers. That mean covers less than one barrier, and
+// an interval that followed its noise would make the clients hedge.
+type roundTripSmoother struct {
+	mean        time.Duration
+	sampleCount int
+}
+
+func (s *roundTripSmoother) addSample(sample time.Duration) {
+	const maxSampleCount = 16
+	s.sampleCount = min(s.sampleCount+1, maxSampleCount)
+	s.mean += (sample - s.mean) / time.Duration(s.sampleCount)
+}
+
+// slotLoad is what decides the interval between the barriers of a slot.
+type slotLoad struct {
+	// independentCount omits the readers that arrive while another of their coordinator waits.
+	readerCount, independentCount int
+	// requestCount is the number of members that a barrier asks at first, which includes the spares.
+	requestCount int
+	roundTrip    time.Duration
+}
+
+// getSharingInterval returns the interval that keeps the barriers of a slot within their budget of datagrams.
+//
+// The budget holds in a healthy network too. An interval that rose only with the queues would raise the latency in one step,
+// and the clients' hedges would then fill those queues.
+func (l slotLoad) getSharingInterval() time.Duration {
+	barrierCount := min(l.readerCount/readersPerBarrier, max(maxSlotRequestCount, l.readerCount/readersPerRequest)/l.requestCount)
+	roundTrip := max(l.roundTrip, minPacingRoundTrip)
+	interval := max(groupclient.SlotDuration/time.Duration(max(1, barrierCount)), min(roundTripsPerInterval*roundTrip, maxSlowBarrierInterval))
+	// A few clients that each wait for their previous read gain nothing from a long interval, and cannot overload a network.
+	interval = min(interval, time.Duration(l.independentCount)*roundTrip/2)
+	// A whole number of intervals ends just after the slot, so that its last readers need no further barrier.
+	return (groupclient.SlotDuration + min(roundTrip+slotEndMargin, maxSlotEndDelay)) / ((groupclient.SlotDuration + interval/2) / interval)
 }
 
 // paceBarriers sets the start of the barrier that reader is about to join.
 func (q *readQueue) paceBarriers(reader Reader) {
-	// Readers of one coordinator that wait together count once. They are often one batch, whose next part waits for them.
+	now := q.endpoint.Clock.Now()
+	// A reader of all keys counts twice, because it is usually the batch of a relay, whose reads have waited there too.
+	if q.readerRate.countReader(now); reader.NeedsAllKeys {
+		q.readerRate.countReader(now)
+	}
+	// Readers of one coordinator that wait together are often one batch, whose next part waits for them.
 	if q.readerCounts[reader.From] == 0 {
-		q.readerRate.countReader(q.endpoint.Clock.Now())
+		q.independentRate.countReader(now)
 	}
 	batcher, roundTrip := &q.batcher, &q.endpoint.RoundTrip.Excess
 	// The barriers of an impaired member mostly time out, after asking every member several times.
@@ -84,15 +126,17 @@ func (q *readQueue) paceBarriers(reader Reader) {
 		batcher.Interval = max(time.Duration(peerCount*len(q.nodes))*barrierIntervalPerPeer, minLocalBarrierInterval, getDistantBarrierInterval(distance))
 		return
 	}
-	intervalPerPeer, spansSites := barrierIntervalPerPeer, q.endpoint.RoundTrip.SpansSites(q.nodes, q.majority)
-	if !spansSites {
-		intervalPerPeer = max(intervalPerPeer, roundTrip.GetMean()/peersPerRoundTrip)
-	}
-	interval := min(max(time.Duration(peerCount)*intervalPerPeer, minBarrierInterval), maxBarrierInterval)
+	interval := max(time.Duration(peerCount)*barrierIntervalPerPeer, minBarrierInterval)
 	interval = min(interval*time.Duration(max(1, reader.SlotWidth)), maxWideSlotBarrierInterval)
 	// A read across sites has no time to spare.
-	if sharingInterval := getSharingInterval(q.readerRate.peakCount, peerCount); !spansSites && sharingInterval > minBarrierInterval {
-		batcher.IdleDelay, batcher.MaxRunning = sharingInterval, min(batcher.MaxRunning, maxRunningBusyBarriers)
+	if !q.endpoint.RoundTrip.SpansSites(q.nodes, q.majority) {
+		load := slotLoad{q.readerRate.predictCount(now), q.independentRate.peakCount, peerCount + 1, q.roundTrip.mean}
+		sharingInterval := load.getSharingInterval()
+		// A first reader waits only if another is likely to arrive meanwhile.
+		if sharingInterval > minBarrierInterval && sharingInterval*time.Duration(load.independentCount) >= groupclient.SlotDuration {
+			batcher.IdleDelay, batcher.MaxRunning = sharingInterval, min(batcher.MaxRunning, maxRunningSharedBarriers)
+		}
+		interval = max(interval, sharingInterval)
 	}
 	// Queues in the network lengthen the interval, so that congestion lowers the cost of a read. A mean of up to twice
 	// the base comes from unequal distances.
@@ -101,5 +145,5 @@ func (q *readQueue) paceBarriers(reader Reader) {
 	if queueDelay > interval {
 		batcher.IdleDelay = max(batcher.IdleDelay, min(queueDelay, maxCongestedBarrierInterval))
 	}
-	batcher.Interval = max(interval, batcher.IdleDelay, min(2*queueDelay, maxCongestedBarrierInterval), getDistantBarrierInterval(distance))
+	batcher.Interval = max(interval, min(2*queueDelay, maxCongestedBarrierInterval), getDistantBarrierInterval(distance))
 }

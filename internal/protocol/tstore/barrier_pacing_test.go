@@ -3,16 +3,43 @@ package tstore
 import (
 	"testing"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 )
 
-func TestOnlyABusySlotLengthensTheBarrierInterval(t *testing.T) {
-	const peerCount = 21
-	for slotReaderCount, expected := range map[int]time.Duration{
-		5: 3500 * time.Microsecond, busySlotReaderCount: maxBusyInterval, 200: maxBusyInterval, 2100: 4 * time.Millisecond,
+func TestSharingIntervalKeepsTheBudgetOfASlot(t *testing.T) {
+	const fast, slow = minPacingRoundTrip, 9 * time.Millisecond
+	for name, test := range map[string]struct {
+		load          slotLoad
+		expectedCount int
+	}{
+		"one sequential client":         {slotLoad{14, 14, 16, fast}, 18},
+		"32 nodes on a fast network":    {slotLoad{28, 28, 10, fast}, 9},
+		"32 nodes on a slow network":    {slotLoad{28, 28, 10, slow}, 1},
+		"32 nodes that shed reads":      {slotLoad{12, 12, 10, slow}, 2},
+		"256 nodes":                     {slotLoad{200, 200, 16, fast}, 8},
+		"256 nodes with more spares":    {slotLoad{200, 200, 22, fast}, 5},
+		"256 nodes on a slow network":   {slotLoad{200, 200, 16, slow}, 3},
+		"4,096 nodes with more spares":  {slotLoad{117, 117, 30, slow}, 3},
+		"the first slot of 4,096 nodes": {slotLoad{117, 11, 22, slow}, 3},
+		"batches of four coordinators":  {slotLoad{2200, 60, 22, fast}, 25},
+		"a hot slot":                    {slotLoad{2200, 2200, 22, fast}, 25},
 	} {
-		if interval := getSharingInterval(slotReaderCount, peerCount); interval != expected {
-			t.Errorf("getSharingInterval(%d, %d) = %v, expected %v", slotReaderCount, peerCount, interval, expected)
+		// The last barrier takes the readers that are in transit at the slot's end.
+		span := test.load.getSharingInterval() * time.Duration(test.expectedCount)
+		if expected := groupclient.SlotDuration + test.load.roundTrip + slotEndMargin; (span - expected).Abs() > time.Microsecond {
+			t.Errorf("%s: %d intervals of %v take %v, expected %v", name, test.expectedCount, test.load.getSharingInterval(), span, expected)
 		}
+	}
+}
+
+func TestFirstSlotPredictsItsReaderCount(t *testing.T) {
+	var estimator readerRateEstimator
+	for index := range 11 {
+		estimator.countReader(time.Second + time.Duration(index)*time.Millisecond)
+	}
+	if count := estimator.predictCount(time.Second + 10*time.Millisecond); count != 100 {
+		t.Errorf("predictCount = %d after 10 ms with a reader each millisecond, expected 100", count)
 	}
 }
 
