@@ -23,6 +23,8 @@ type Effect struct {
 	Superseded []*wire.Reference
 	// Unstored holds values that neither this entry nor a later one stores. An earlier one may have.
 	Unstored []wire.Record
+	// Offloaded holds the values that the state no longer has inline.
+	Offloaded []OffloadedValue
 	// Changed, unless nil, covers the keys that a write or an import has changed.
 	Changed *wire.KeyRange
 }

@@ -7,6 +7,12 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
+// OffloadedValue is a value that an offload has replaced with Reference.
+type OffloadedValue struct {
+	Reference *wire.Reference
+	Data      []byte
+}
+
 // GetFreshValueSize returns the size of the record's value if it is fresh, and otherwise zero. A fresh value is inline
 // in recent, and too large to stay inline in a page.
 func GetFreshValueSize(record *wire.Record) int {
@@ -45,6 +51,7 @@ func (s *State) applyValueOffload(offload *wire.ValueOffload, effect *Effect) wi
 	for _, record := range offload.Records {
 		current := s.FindRecent(record.Key)
 		if hasCurrentRoster && current != nil && current.Version == record.Version && GetFreshValueSize(current) > 0 && record.Value != nil && record.Value.Epoch >= s.Watermark {
+			effect.Offloaded = append(effect.Offloaded, OffloadedValue{record.Value, current.Inline})
 			s.recent.StoreRecord(&record)
 			stored[record.Version] = &record
 		} else {

@@ -2,6 +2,7 @@ package pstore
 
 import (
 	"math"
+	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -88,6 +89,13 @@ func (c *cache) getEntry(seed wire.Seed) *cacheEntry {
 	c.refreshCount++
 	entry.refreshedAt = c.refreshCount
 	return entry
+}
+
+// CacheObject caches a copy of data as the object of reference, if it has that digest.
+func (s *Store) CacheObject(reference *wire.Reference, data []byte) {
+	if hasDigest(data, reference.Digest) {
+		s.cache.addEntry(reference.Seed, &cacheEntry{data: slices.Clone(data)})
+	}
 }
 
 // GetDerived returns the value that AddDerived has cached under seed, or nil.

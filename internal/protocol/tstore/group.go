@@ -404,6 +404,11 @@ func (g *group) handleEntryApplied(entry wire.Entry, effect index.Effect) {
 	if effect.Unstored != nil && g.raft.isLeader() {
 		g.hooks.OnUnstored(g.machine.state, effect.Unstored)
 	}
+	if g.hooks.OnOffloaded != nil {
+		for _, value := range effect.Offloaded {
+			g.hooks.OnOffloaded(value.Reference, value.Data)
+		}
+	}
 }
 
 // finishApplying runs everything that waits for the state to advance.

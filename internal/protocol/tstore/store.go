@@ -60,6 +60,8 @@ type Hooks struct {
 	OnSuperseded func(shard wire.ShardID, values ...*wire.Reference)
 	// OnUnstored runs on a leader for index.Effect.Unstored.
 	OnUnstored func(*index.State, []wire.Record)
+	// OnOffloaded, unless nil, runs on every member for each of index.Effect.Offloaded.
+	OnOffloaded func(reference *wire.Reference, data []byte)
 	// HoldsLease reports whether this node may answer for a data shard (see package lease).
 	HoldsLease func(rosterVersion wire.Version) bool
 	// IsLeaseHeld reports whether this node has any lease. Unlike HoldsLease, it starts no renewal.
