@@ -140,6 +140,10 @@ func (o *operator) drawSubset(ids []wire.NodeID, count int) []wire.NodeID {
 
 // retryStep calls attempt with random active nodes until it succeeds, and reports whether the cluster has not failed.
 func (o *operator) retryStep(description string, attempt func(via wire.NodeID) error) bool {
+	return o.retryStepWithTimeout(description, stepTimeout, attempt)
+}
+
+func (o *operator) retryStepWithTimeout(description string, timeout time.Duration, attempt func(via wire.NodeID) error) bool {
 	o.Logger.Info("operator step starts", "step", description)
 	defer o.faults.setSuspended(false)
 	for suspendAt := o.Now() + faultyStepTimeout; o.GetFailure() == nil; o.RunFor(retryDelay) {
@@ -153,8 +157,8 @@ func (o *operator) retryStep(description string, attempt func(via wire.NodeID) e
 			o.faults.setSuspended(true)
 			o.replaceOutdatedClusterFiles()
 		}
-		if o.Now() >= suspendAt+stepTimeout {
-			o.Fail(fmt.Errorf("the step %q did not succeed within %v without faults: %w", description, stepTimeout, err))
+		if o.Now() >= suspendAt+timeout {
+			o.Fail(fmt.Errorf("the step %q did not succeed within %v without faults: %w", description, timeout, err))
 		}
 	}
 	return o.GetFailure() == nil

@@ -227,7 +227,12 @@ func (o *operator) importBackup(restore adminapi.ShardRestore, backup shardBacku
 func (o *operator) finishRestore(request adminapi.ShardRestore) bool {
 	var err error
 	var fencingNode wire.NodeID
-	return o.retryStep(fmt.Sprint("open shard ", request.Shard), func(via wire.NodeID) error {
+	// A reset shard stays closed for the lead of the write IDs that a switch of the system shard may have lost.
+	timeout := stepTimeout
+	if horizon := o.getNewestGroup(wire.SystemShard).Epoch.GetWriteIDHorizon(); horizon > o.Genesis.CreatedAt {
+		timeout += wire.MaxWriteIDLead
+	}
+	return o.retryStepWithTimeout(fmt.Sprint("open shard ", request.Shard), timeout, func(via wire.NodeID) error {
 		if !errors.Is(err, adminapi.ErrFencePending) {
 			fencingNode = via
 		}
