@@ -64,9 +64,9 @@ func TestFeedKeepsSupersededValuesForExactlyItsRetention(t *testing.T) {
 	changeCount := f.supersedeValues()
 	f.SetLayoutFrozen(false)
 	f.RunFor(2 * time.Minute)
-	// Only the watermark collects the garbage of a relocation that a crash interrupts.
+	// Only the watermark collects the garbage of a relocation that a crash interrupts, and its deletions take over 5 s.
 	f.setRelocationPaused(true)
-	f.RunFor(5 * time.Second)
+	f.RunFor(15 * time.Second)
 	f.restartAll()
 	f.requireMirror(early)
 	f.require(early.ChangeCount == changeCount && f.GetCounters().Relocations > 0, "got %d of %d changes after %d relocations", early.ChangeCount, changeCount, f.GetCounters().Relocations)
