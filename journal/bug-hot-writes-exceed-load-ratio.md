@@ -1,13 +1,14 @@
-# A shard with most reads and writes exceeds the load ratio
+# A shard with most reads and writes exceeded the load ratio
 
-**Open. Found by** a check of [the slots of loaded members](load-ratio.md#a-hot-shard), in the simulator. It occurs with and without that change.
+**Found by** a check of [the slots of loaded members](load-ratio.md#a-hot-shard), in the simulator.
 
 **Symptom.** On 256 nodes, one shard takes 90% of the 9,400 reads and 310 writes a second, from the instant at which a tenth of the nodes are blocked.
-A3 of the first 10 s is 3.6 to 6.4, and above 4 on 9 of 12 seeds. In the next 10 s it is above 4 on two. The worst p99.9 of a read was 979 ms. Real nodes were not measured.
+A3 of the first 10 s was 3.6 to 6.4, and above 4 on 9 of 12 seeds. Real nodes were not measured.
 
-**Cause.** Each member receives the shard's 280 entries a second, which alone is over the mean of a node. In the worst runs, two thirds of the busiest member's requests were further keys of the relays' batches.
-Relays name their keys when they cannot cache a range, as in [a moving flood](bug-moving-hot-range.md). That the writes cause this here is probable, and was not traced.
+**Cause.** Each member receives the shard's 280 entries a second, which alone is over the mean of a node. The excess was named keys, from a loop.
+A member above its byte budget cut an update short at 2 KB, which is two fresh values. The relay then dropped its whole range, and fetched it twice, which exceeded the budget again.
+Members also disagreed on the split keys, because those counted fresh values, and a member could be a relay too.
 
-**Options.** Those of the moving flood. Nothing was tried.
+**Fix.** [The rules for ranges](range-spans.md), which has the figures, and [an offload that spares the leader](value-offload-worker.md).
 
-**Test.** `TestShardWithMostWritesStaysWithinLoadRatio` with `-cost.nodes 256` expects A3 to fail on one of four seeds, and requires that no read misses. It takes up to three minutes.
+**Tests.** `TestShardWithMostWritesStaysWithinLoadRatio` with `-cost.nodes 256`, which takes about two minutes. `TestFullUpdateShrinksTheRange` and `TestSplitKeysIgnoreFreshValues`.

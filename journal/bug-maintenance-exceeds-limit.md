@@ -13,4 +13,7 @@ The runs on 4,096 real nodes began with an empty `recent`, so they show neither.
 
 **Options.** [Those for the higher rate](maintenance-bytes.md#what-would-meet-the-gate) and [those for the busiest node](maintenance-bytes.md#states-at-the-busiest-node) are not built. More nodes lower the traffic of each, and so does a longer epoch, which lengthens the exposure.
 
+A later review built none of them: the small ones weaken the digests, the copies or the random draw, and the others change the rules of durability.
+[Moving the offload from the leader](value-offload-worker.md) relieves one link, and lowers no node's received bytes.
+
 **Test.** The expected failure `TestMaintenanceTrafficMeetsA6` uses the calculation of `shiftkv plan`, which gives 506 and 332 KB/s. It follows the real encodings and defaults, but takes the ratio of 1.8 from the model, so it would not notice a more even draw.

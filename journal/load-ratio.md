@@ -48,7 +48,7 @@ With 90% of the requests on one shard, the second window had 3.78 and 3.48, agai
 | The first 10 s: median and range | 4.7; 3.5 to 6.8 | 4.5; 3.6 to 6.4 |
 | The next 10 s | 3.4; 3.2 to 7.0 | 3.3; 3.2 to 4.9 |
 
-Both exceed the gate, which is [an open bug](bug-hot-writes-exceed-load-ratio.md). `TestSkewedReads -skew-nodes 256` has the scenarios whose reads alone are skewed. Its windows last 4 s, so its ratios are above the gate's. These are two seeds:
+Both exceed the gate, which was [fixed later](bug-hot-writes-exceed-load-ratio.md). `TestSkewedReads -skew-nodes 256` has the scenarios whose reads alone are skewed. Its windows last 4 s, so its ratios are above the gate's. These are two seeds:
 
 | A3 at the onset | Before | Chosen |
 |---|---|---|

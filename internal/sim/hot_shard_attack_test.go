@@ -25,7 +25,6 @@ import (
 var (
 	hotNodeCount     = flag.Int("hot.nodes", 0, "run TestHotShardWithAFullState with this node count and the default group size")
 	hotSecondCount   = flag.Int("hot.seconds", loadWindowSeconds, "the virtual duration of the attack of TestHotShardWithAFullState")
-	hotRangeKeyCount = flag.Int("hot.range-keys", 20_000, "the number of stored keys in the range of the attack moving-range")
 	hotIsCold        = flag.Bool("hot.cold", false, "attack a shard without a popular key, from the start of a slot")
 	hotEpochDuration = flag.Duration("hot.epoch", 20*time.Second, "the epoch of TestHotShardWithAFullState, whose attack starts after 17 s")
 )
@@ -55,7 +54,8 @@ var hotShardAttacks = []hotShardAttack{
 	}},
 	{name: "moving-page", drawKey: func(r *hotShardRun) (string, []byte) { return r.drawMovingKey(0) }},
 	{name: "moving-range", loadRatioBug: "bug-moving-hot-range", drawKey: func(r *hotShardRun) (string, []byte) {
-		return r.drawMovingKey(r.Random.IntN(*hotRangeKeyCount))
+		const rangeKeyCount = 20_000
+		return r.drawMovingKey(r.Random.IntN(rangeKeyCount))
 	}},
 }
 
@@ -101,11 +101,11 @@ func selectAttackedShard(shardCount int) (shard wire.ShardID) {
 	return shard
 }
 
-func startHotShardRun(t *testing.T, nodeCount, shardCount, groupSize int) *hotShardRun {
+func startHotShardRun(t *testing.T, nodeCount, shardCount, groupSize int, epochDuration time.Duration) *hotShardRun {
 	content := newHotShardContent(selectAttackedShard(shardCount), shardCount)
 	config := sim.Config{
 		Seed: *profileSeedFlag, NodeCount: nodeCount, ShardCount: shardCount, CacheSize: 16 << 20,
-		Settings: wire.Settings{EpochDuration: *hotEpochDuration, RelocationPeriod: 24 * time.Hour, IsRelocationPaused: true},
+		Settings: wire.Settings{EpochDuration: epochDuration, RelocationPeriod: 24 * time.Hour, IsRelocationPaused: true},
 		GetInitialRecords: func(genesis *wire.Genesis) map[wire.NodeID][]env.Mutation {
 			return content.buildRecords(t, genesis, groupSize)
 		},
@@ -307,7 +307,12 @@ func TestHotShardWithAFullState(t *testing.T) {
 			if *hotNodeCount == 0 {
 				t.Parallel()
 			}
-			run := startHotShardRun(t, nodeCount, shardCount, groupSize)
+			// A rotation divides the load between two groups, which could hide the bug.
+			epochDuration := *hotEpochDuration
+			if attack.loadRatioBug != "" {
+				epochDuration = max(epochDuration, time.Minute)
+			}
+			run := startHotShardRun(t, nodeCount, shardCount, groupSize, epochDuration)
 			run.runAttack(attack)
 			if violation := run.checkGates(); attack.loadRatioBug != "" {
 				knownbug.ExpectFailure(t, attack.loadRatioBug, violation)

@@ -158,6 +158,23 @@ func TestSplitKeysGiveRangesOfEqualSize(t *testing.T) {
 	}
 }
 
+func TestSplitKeysIgnoreFreshValues(t *testing.T) {
+	s := newLocatedState(1, 1000)
+	for position := 0; position < s.keyCount; position += 10 {
+		s.replacePage(s.getKey(position))
+	}
+	var splitKeys [][]string
+	for _, record := range []wire.Record{{Inline: make([]byte, DefaultFreshValueSize)}, {Value: new(wire.Reference)}} {
+		record.Key, record.Version = s.getKey(1), 1
+		s.recent.StoreRecord(&record)
+		splitKeys = append(splitKeys, s.GetSplitKeys(2, wire.MaxKeySize))
+	}
+	// The reference is about as large as the row of one page.
+	if splitKeys[0][1] < s.getKey(480) || splitKeys[1][1] > s.getKey(520) {
+		t.Errorf("the split keys are %q, expected both near the middle", splitKeys)
+	}
+}
+
 // BenchmarkLocate includes the encoding. The range is one of 128.
 func BenchmarkLocate(b *testing.B) {
 	s := newFullLocatedState()

@@ -74,6 +74,14 @@ func (l Location) getSize() int {
 	return pageRowOverhead + len(l.Page.Start) + len(l.Page.Object.Holders)
 }
 
+// getLastingSize is getSize without a fresh value, which stays only for seconds. Members that count those would disagree on the split keys.
+func (l Location) getLastingSize() int {
+	if l.Record != nil {
+		return l.getSize() - GetFreshValueSize(l.Record)
+	}
+	return l.getSize()
+}
+
 // visitLocations visits the pages that overlap keys and the recent records in it, in key order, until visit returns false.
 func (s *State) visitLocations(keys wire.KeyRange, visit func(Location) bool) {
 	pages, records := s.pages.Iter(), s.recent.IterateRecords()
@@ -99,7 +107,7 @@ func (s *State) GetSplitKeys(rangeCount, maxKeySize int) []string {
 	splitKeys := []string{""}
 	totalSize, passedSize, passedRangeCount, previous := 0, 0, 0, ""
 	s.visitLocations(wire.KeyRange{}, func(location Location) bool {
-		totalSize += location.getSize()
+		totalSize += location.getLastingSize()
 		return true
 	})
 	s.visitLocations(wire.KeyRange{}, func(location Location) bool {
@@ -107,7 +115,7 @@ func (s *State) GetSplitKeys(rangeCount, maxKeySize int) []string {
 		if key = key[:min(len(key), maxKeySize)]; passedSize*rangeCount/totalSize > passedRangeCount && key > previous {
 			splitKeys, passedRangeCount, previous = append(splitKeys, key), passedSize*rangeCount/totalSize, key
 		}
-		passedSize += location.getSize()
+		passedSize += location.getLastingSize()
 		return true
 	})
 	return splitKeys
