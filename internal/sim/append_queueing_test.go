@@ -14,9 +14,7 @@ type replicationCost struct{ messageCount, byteCount, leaderByteCount int }
 
 // measureReplication saves writeCount fresh values, 40 in each second, in a group of 17.
 func measureReplication(t *testing.T, writeCount int, prepare func(*fixture)) (cost replicationCost) {
-	config := newConfig()
-	config.NodeCount, config.Tuning.GroupSize = 24, 17
-	f := startFixture(t, config)
+	f := startFixture(t, newAppendTreeConfig())
 	leader, vias := f.getLeader(), f.getNonMembers()
 	saveValues := func(firstKey, count int) {
 		for key := range count {

@@ -168,7 +168,7 @@ func startCostRun(t *testing.T, profile costProfile) *costRun {
 	}
 	config := sim.Config{
 		Seed: profile.seed, NodeCount: profile.nodeCount, ShardCount: len(r.contents), CacheSize: 16 << 20,
-		Settings: wire.Settings{EpochDuration: time.Minute, RelocationPeriod: 24 * time.Hour},
+		Settings: wire.Settings{EpochDuration: time.Minute, RelocationPeriod: 24 * time.Hour, Format: wire.FormatVersion},
 	}
 	config.Tuning.GroupSize = placement.GetGroupSize(modelledCount, r.modelledShardCount)
 	config.GetInitialRecords = func(genesis *wire.Genesis) map[wire.NodeID][]env.Mutation {

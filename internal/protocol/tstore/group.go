@@ -32,6 +32,7 @@ type group struct {
 	prober     majorityProber
 	election   election
 	leader     leader
+	tree       appendTree
 
 	// These serve writes.
 	zones        zoneLayout
@@ -72,6 +73,7 @@ func newGroup(s *Store, log *raftLog) *group {
 	g.prober = majorityProber{membership: m, machine: &g.machine, onResume: g.handleMajorityContact, repliedAt: make([]time.Duration, len(m.nodes))}
 	g.election = election{membership: m, log: log, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, installer: &g.installer, prober: &g.prober}
 	g.leader = leader{membership: m, log: log, raft: &g.raft}
+	g.tree = appendTree{membership: m, leader: &g.leader}
 	g.zones = zoneLayout{membership: m, leader: &g.leader}
 	g.zoneProber = zoneProber{membership: m, raft: &g.raft, zones: &g.zones, onCandidate: g.rotation.startIfDue, onBetterLeader: g.stepDownIfIsolated}
 	g.proposers = proposerTable{membership: m, sentResults: s.sentResults}
@@ -345,6 +347,7 @@ func (g *group) flushProposals() { g.proposals.flushEntries() }
 func (g *group) handleCandidacySynced() { g.election.extendCandidacy() }
 
 func (g *group) handleRaftIdle() {
+	g.tree.flushAppends()
 	g.election.watchUndecidedEntries()
 	g.scheduleTimer()
 }

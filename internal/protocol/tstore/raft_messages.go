@@ -30,7 +30,7 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 				envelope.Class = wire.ClassWrite
 			}
 		}
-		if !g.leader.takeAppend(member, converted) {
+		if !g.leader.takeAppend(member, converted) || g.tree.tryQueueAppend(member, envelope) {
 			return
 		}
 	case pb.MsgAppResp:
@@ -61,7 +61,8 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 
 // handleRaftMessage steps a peer's message, unless a rule of this package drops it. Raft tolerates the loss of any
 // message, so no drop can make it unsafe.
-func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftMessage) {
+func (g *group) handleRaftMessage(caller rpc.Caller, sender int, received *wire.RaftMessage) {
+	sender = g.tree.forwardAppend(caller.Class, sender, received)
 	// Raft treats a message without a term as a local command, which no peer may give. It panics at a negative type.
 	if isLocal := received.Term == 0 || sender == g.selfIndex; isLocal || received.Type < 0 {
 		return

@@ -25,6 +25,8 @@ const (
 	//   - A token records the delegation whose quotas it shares.
 	//   - An imported token records its importer, and a revocation deletes what that has imported since the plan.
 	//   - A leader has other members run its value offloads.
+	//   - The settings record the time of the last offboarding, before which no added node's key may have been created.
+	//   - Members forward the appends of their leader.
 	SafetyFormat = 8
 
 	// ReleaseFormat is the newest format of a build without the tag nextformat. That tag adds one, in nextformat.go.

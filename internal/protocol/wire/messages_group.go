@@ -2,8 +2,9 @@ package wire
 
 import "time"
 
-//msgp:tuple Refusal RaftMessage RecoveringNotice WakeNotice BarrierRequest BarrierReply RecoveryRequest RecoveryReply
+//msgp:tuple Refusal RecoveringNotice WakeNotice BarrierRequest BarrierReply RecoveryRequest RecoveryReply
 //msgp:tuple ProbeRequest ProbeReply PrecopyNotice PrecopyRequest FollowRequest FollowReply ProposeRequest Acknowledgement
+//msgp:vartuple RaftMessage
 
 // RefusalReason says why a node did not serve a request.
 type RefusalReason uint8
@@ -61,6 +62,10 @@ type RaftMessage struct {
 	Applied  Checkpoint
 	// LossyMembers, on a response, has the indexes of the members that lost a barrier request of the sender and answered a later one.
 	LossyMembers []uint8
+	// Recipients has the indexes of the members to which the receiver forwards this append.
+	Recipients []uint8 `format:"8"`
+	// Origin, on a forwarded append, is the index of its leader plus one.
+	Origin uint8 `format:"8"`
 }
 
 // RecoveringNotice tells a leader that the sender has restarted since Group was drawn.

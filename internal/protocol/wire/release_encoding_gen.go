@@ -1343,6 +1343,382 @@ func (z *PageCopies) Msgsize() (s int) {
 	return
 }
 
+// marshal15Fields omits any later fields
+func (z *RaftMessage) marshal15Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 15
+	o = append(o, 0x9f)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o = msgp.AppendInt32(o, z.Type)
+	o = msgp.AppendUint64(o, z.Term)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Log.Term)
+	o = msgp.AppendUint64(o, z.Log.Index)
+	o = msgp.AppendUint64(o, z.Commit)
+	o = msgp.AppendBool(o, z.IsReject)
+	o = msgp.AppendUint64(o, z.RejectHint)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
+	for za0001 := range z.Entries {
+		o, err = z.Entries[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", za0001)
+			return
+		}
+	}
+	if z.Snapshot == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Snapshot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshot")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FenceSet)))
+	for za0002 := range z.FenceSet {
+		o = msgp.AppendUint64(o, uint64(z.FenceSet[za0002]))
+	}
+	o = msgp.AppendInt64(o, int64(z.SentAt))
+	o, err = z.Applied.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LossyMembers)))
+	for za0003 := range z.LossyMembers {
+		o = msgp.AppendUint8(o, z.LossyMembers[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Recipients)))
+	for za0004 := range z.Recipients {
+		o = msgp.AppendUint8(o, z.Recipients[za0004])
+	}
+	o = msgp.AppendUint8(o, z.Origin)
+	return
+}
+
+// marshal13Fields omits any later fields
+func (z *RaftMessage) marshal13Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 13
+	o = append(o, 0x9d)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o = msgp.AppendInt32(o, z.Type)
+	o = msgp.AppendUint64(o, z.Term)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Log.Term)
+	o = msgp.AppendUint64(o, z.Log.Index)
+	o = msgp.AppendUint64(o, z.Commit)
+	o = msgp.AppendBool(o, z.IsReject)
+	o = msgp.AppendUint64(o, z.RejectHint)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
+	for za0001 := range z.Entries {
+		o, err = z.Entries[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", za0001)
+			return
+		}
+	}
+	if z.Snapshot == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Snapshot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshot")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FenceSet)))
+	for za0002 := range z.FenceSet {
+		o = msgp.AppendUint64(o, uint64(z.FenceSet[za0002]))
+	}
+	o = msgp.AppendInt64(o, int64(z.SentAt))
+	o, err = z.Applied.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LossyMembers)))
+	for za0003 := range z.LossyMembers {
+		o = msgp.AppendUint8(o, z.LossyMembers[za0003])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RaftMessage) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case len(z.Recipients) > 0, !isZero(z.Origin):
+		return z.marshal15Fields(b)
+	default:
+		return z.marshal13Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RaftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.Recipients)
+	setZero(&z.Origin)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Group.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Type, bts, err = msgp.ReadInt32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Type")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Log")
+			return
+		}
+		for zb0002 > 0 {
+			z.Log.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Log", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Log.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Log", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Commit, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Commit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsReject, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsReject")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RejectHint, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RejectHint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+		if cap(z.Entries) >= int(zb0003) {
+			z.Entries = (z.Entries)[:zb0003]
+		} else {
+			z.Entries = make([]Entry, zb0003)
+		}
+		for za0001 := range z.Entries {
+			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Snapshot = nil
+		} else {
+			if z.Snapshot == nil {
+				z.Snapshot = new(Checkpoint)
+			}
+			bts, err = z.Snapshot.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshot")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FenceSet")
+			return
+		}
+		if cap(z.FenceSet) >= int(zb0004) {
+			z.FenceSet = (z.FenceSet)[:zb0004]
+		} else {
+			z.FenceSet = make([]Incarnation, zb0004)
+		}
+		for za0002 := range z.FenceSet {
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FenceSet", za0002)
+					return
+				}
+				z.FenceSet[za0002] = Incarnation(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 int64
+			zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SentAt")
+				return
+			}
+			z.SentAt = Timestamp(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Applied.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LossyMembers")
+			return
+		}
+		if cap(z.LossyMembers) >= int(zb0007) {
+			z.LossyMembers = (z.LossyMembers)[:zb0007]
+		} else {
+			z.LossyMembers = make([]uint8, zb0007)
+		}
+		for za0003 := range z.LossyMembers {
+			z.LossyMembers[za0003], bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LossyMembers", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recipients")
+			return
+		}
+		if cap(z.Recipients) >= int(zb0008) {
+			z.Recipients = (z.Recipients)[:zb0008]
+		} else {
+			z.Recipients = make([]uint8, zb0008)
+		}
+		for za0004 := range z.Recipients {
+			z.Recipients[za0004], bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recipients", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Origin, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RaftMessage) Msgsize() (s int) {
+	s = 1 + z.Group.Msgsize() + msgp.Int32Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Entries {
+		s += z.Entries[za0001].Msgsize()
+	}
+	if z.Snapshot == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Snapshot.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.FenceSet) * (msgp.Uint64Size)) + msgp.Int64Size + z.Applied.Msgsize() + msgp.ArrayHeaderSize + (len(z.LossyMembers) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.Recipients) * (msgp.Uint8Size)) + msgp.Uint8Size
+	return
+}
+
 // marshal22Fields omits any later fields
 func (z *Settings) marshal22Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
