@@ -6,6 +6,8 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
 // lossCost is the outcome of runHotWrites.
@@ -16,11 +18,12 @@ type lossCost struct {
 
 // runHotWrites reads and writes a few keys of one group of 37, with values of 1 KB in the log entries.
 // Four members lose floodedLossRate of their datagrams, and receive reads whose results do not count.
-func runHotWrites(t *testing.T, networkLossRate, floodedLossRate float64) (cost lossCost) {
+func runHotWrites(t *testing.T, format wire.Format, networkLossRate, floodedLossRate float64) (cost lossCost) {
 	t.Helper()
 	const duration, writeRate, keyCount = 4 * time.Second, 280, 50
 	config := newConfig()
 	config.NodeCount, config.Tuning.GroupSize, config.Tuning.InlineValueSize = 48, 37, 2048
+	config.Settings.Format = format
 	f := startFixture(t, config)
 	leader, flooded, nodes := f.getLeader(), f.getFollowers()[:4], f.getNonMembers()
 	f.Network.Conditions.LossRate = networkLossRate
@@ -55,14 +58,23 @@ func runHotWrites(t *testing.T, networkLossRate, floodedLossRate float64) (cost 
 
 func TestLossDoesNotMultiplyPeerBytes(t *testing.T) {
 	t.Parallel()
-	normal := runHotWrites(t, 0, 0)
-	for _, test := range []struct{ networkLossRate, floodedLossRate, maxRatio float64 }{
-		{0.01, 0, 1.15}, {0.05, 0, 1.5}, {0, 0.4, 1.25}, {0, 0.7, 1.25},
-	} {
-		cost := runHotWrites(t, test.networkLossRate, test.floodedLossRate)
-		ratio := max(float64(cost.totalByteCount)/float64(normal.totalByteCount), float64(cost.leaderByteCount)/float64(normal.leaderByteCount))
-		if ratio > test.maxRatio || cost.errorCount+cost.failedWriteCount > 0 || cost.maxLatency > 2*time.Second {
-			t.Errorf("%+v: the bytes grew by a factor of %.2f, with the outcome %+v", test, ratio, cost)
+	// With forwarding, a leader sends a sixth of the bytes, but the same repairs. Its limit is thus on the growth, and the same in both formats.
+	if sim.PreviousFormat >= wire.SafetyFormat {
+		t.Skip("this build runs no format without forwarding")
+	}
+	baseLeaderByteCount := 0
+	for _, format := range []wire.Format{sim.PreviousFormat, wire.FormatVersion} {
+		normal := runHotWrites(t, format, 0, 0)
+		baseLeaderByteCount = max(baseLeaderByteCount, normal.leaderByteCount)
+		for _, test := range []struct{ networkLossRate, floodedLossRate, maxRatio float64 }{
+			{0.01, 0, 1.15}, {0.05, 0, 1.5}, {0, 0.4, 1.25}, {0, 0.7, 1.25},
+		} {
+			cost := runHotWrites(t, format, test.networkLossRate, test.floodedLossRate)
+			leaderRatio := 1 + float64(cost.leaderByteCount-normal.leaderByteCount)/float64(baseLeaderByteCount)
+			ratio := max(float64(cost.totalByteCount)/float64(normal.totalByteCount), leaderRatio)
+			if ratio > test.maxRatio || cost.errorCount+cost.failedWriteCount > 0 || cost.maxLatency > 2*time.Second {
+				t.Errorf("format %d, %+v: the bytes grew by a factor of %.2f, with the outcome %+v", format, test, ratio, cost)
+			}
 		}
 	}
 }

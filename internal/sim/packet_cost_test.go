@@ -158,6 +158,11 @@ type costProfile struct {
 }
 
 func startCostRun(t *testing.T, profile costProfile) *costRun {
+	return startCostRunInFormat(t, profile, 0)
+}
+
+// startCostRunInFormat starts a cluster whose upgrade is not finalized if format is zero.
+func startCostRunInFormat(t *testing.T, profile costProfile, format wire.Format) *costRun {
 	modelledCount := cmp.Or(profile.modelledNodeCount, profile.nodeCount)
 	r := &costRun{zipf: keyspace.NewZipf(profile.keyCount, 0.99), modelledShardCount: placement.GetShardCount(modelledCount)}
 	r.contents = make([]rankedContent, r.modelledShardCount*profile.nodeCount/modelledCount)
@@ -168,7 +173,7 @@ func startCostRun(t *testing.T, profile costProfile) *costRun {
 	}
 	config := sim.Config{
 		Seed: profile.seed, NodeCount: profile.nodeCount, ShardCount: len(r.contents), CacheSize: 16 << 20,
-		Settings: wire.Settings{EpochDuration: time.Minute, RelocationPeriod: 24 * time.Hour, Format: wire.FormatVersion},
+		Settings: wire.Settings{EpochDuration: time.Minute, RelocationPeriod: 24 * time.Hour, Format: format},
 	}
 	config.Tuning.GroupSize = placement.GetGroupSize(modelledCount, r.modelledShardCount)
 	config.GetInitialRecords = func(genesis *wire.Genesis) map[wire.NodeID][]env.Mutation {

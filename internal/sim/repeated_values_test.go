@@ -14,16 +14,21 @@ const freshValueSize = 1 << 10
 func startFreshValueFixture(t *testing.T) (f *fixture, valueIndexes map[uint64]bool) {
 	config := newConfig()
 	config.Tuning.LargeGroupSize = 1
-	f, valueIndexes = startFixture(t, config), map[uint64]bool{}
+	f = startFixture(t, config)
+	return f, recordValueIndexes(f)
+}
+
+func recordValueIndexes(f *fixture) map[uint64]bool {
+	valueIndexes := map[uint64]bool{}
 	recordMessages(f, func(_ message, body *wire.RaftMessage) bool {
 		for _, entry := range body.Entries {
-			if len(entry.Command) > freshValueSize {
+			if len(entry.Command) > freshValueSize && wire.GetCommandKind(entry.Command) == wire.KindWrite {
 				valueIndexes[entry.Position.Index] = true
 			}
 		}
 		return false
 	})
-	return f, valueIndexes
+	return valueIndexes
 }
 
 func TestAttemptsOfOneWriteAppendItsValueOnce(t *testing.T) {

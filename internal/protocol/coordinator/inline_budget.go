@@ -27,7 +27,8 @@ type inlineBudget struct {
 // chargeInlineBudget reports whether a value of size bytes may go in the log of shard. Each member relays an equal share of the writes.
 func (c *Coordinator) chargeInlineBudget(shard wire.ShardID, size int) bool {
 	now, roster, budget := c.endpoint.Clock.Now(), c.directory.Catalog.Roster, &c.relay.inlineBudgets[shard]
-	if size <= c.config.InlineValueSize || now >= budget.enforcedUntil {
+	// If this node's round trips queue too, then the other links have no room for the copies either.
+	if size <= c.config.InlineValueSize || now >= budget.enforcedUntil || c.endpoint.CheckCongestion() {
 		return true
 	}
 	if budget.fullAt > now+inlineBurstDuration {

@@ -56,7 +56,7 @@ func (c *Client) CommitNoOp(shard wire.ShardID, deadline time.Duration, done fun
 }
 
 // Propose commits command in shard, possibly more than once, and returns the result of one application.
-// After ErrUnavailable the command may still commit, at any later time. Nodes that propose the same command may
+// After an error the command may still commit, at any later time. Nodes that propose the same command may
 // set the same nonce, so that the leader appends it once.
 func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
 	c.proposalLatency.Minimum = minProposalHedgeDelay + c.getMaxLinger(c.directory.Catalog.Roster.GroupSize)
@@ -81,6 +81,11 @@ func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Comm
 				c.leaders[shard] = leaderHint{descriptor.Group.Epoch, node}
 				done(*reply, nil)
 			case *wire.Refusal:
+				if reply.IsLeaderOverload() {
+					race.Finish()
+					done(wire.Result{}, api.ErrOverloaded)
+					return
+				}
 				c.directory.Learn(reply.Descriptor, node)
 				current := c.directory.GetDescriptor(shard)
 				hasNewLeader := reply.Leader != nil && *reply.Leader != c.guessLeader(current)

@@ -56,6 +56,11 @@ func (e *Endpoint) sendMessage(envelope *wire.Envelope, message outgoingMessage)
 	}
 }
 
+// SendThroughWindow is SendEnvelope for a message to a peer that waits for the window of writes, whatever its type and size.
+func (e *Endpoint) SendThroughWindow(to wire.NodeID, envelope wire.Envelope) {
+	e.writeQueue.addMessage(outgoingMessage{to: to, payload: e.encodeMessage(envelope)})
+}
+
 func (e *Endpoint) transmitMessage(message outgoingMessage) {
 	for _, request := range message.calls {
 		e.recordSentCall(request)

@@ -3,14 +3,19 @@ package tstore
 import (
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // An append that waits in a queue is not lost. Until its timeout, which follows the measured latency, a leader sends that
 // member no repeat, no probe and no heartbeat, so the cost of a write does not grow with the queue. See journal/write-fan-out.md.
 
-// minAppendTimeout lets the tick after an append find its loss.
-const minAppendTimeout = activeHeartbeatInterval * 3 / 4
+const (
+	// minAppendTimeout lets the tick after an append find its loss.
+	minAppendTimeout = activeHeartbeatInterval * 3 / 4
+	// minCatchUpSize exempts the repair of one lost batch from takeCatchUp.
+	minCatchUpSize = 16 << 10
+)
 
 // sentAppend is the end of an append, and the time at which it was first sent.
 type sentAppend struct {
@@ -21,7 +26,7 @@ type sentAppend struct {
 // appendTimer times one of the unacknowledged appends of a member.
 type appendTimer struct {
 	timed, newest sentAppend
-	// isRepeated is set if an acknowledgement of timed may answer a repeat, and so gives no latency.
+	// isRepeated is set if an acknowledgement of timed may answer a repeat or has waited for a window, and so gives no latency.
 	isRepeated bool
 }
 
@@ -47,10 +52,29 @@ func (l *leader) recordAcceptedIndex(progress *memberProgress, acceptedIndex uin
 	progress.acceptedIndex = max(progress.acceptedIndex, acceptedIndex)
 }
 
+func (t *appendTimer) excludeSample() { t.isRepeated = true }
+
 func (t *appendTimer) timeNewestAppend() { t.timed, t.isRepeated = t.newest, false }
 
 func (p *memberProgress) hasAppendInTransit() bool {
 	return p.acceptedIndex < p.appendTimer.timed.endIndex
+}
+
+// takeCatchUp reports that message must yield to a queue on this node's link. No commit waits for committed entries, and
+// several members that return together would get theirs all at once. Later appends follow them, so that they stay in order.
+func (l *leader) takeCatchUp(member int, message *wire.RaftMessage) bool {
+	if !l.raft.isLeader() || len(l.nodes) <= groupclient.MaxLocalGroupSize {
+		return false
+	}
+	progress := &l.members[member]
+	if message.Log.Index < l.raft.commit && getEntriesSize(message.Entries) > minCatchUpSize {
+		progress.catchUpIndex = message.Log.Index + uint64(len(message.Entries))
+	}
+	if progress.acceptedIndex >= progress.catchUpIndex {
+		return false
+	}
+	progress.appendTimer.excludeSample()
+	return true
 }
 
 // getAppendTimeout returns the time after which an unacknowledged append is probably lost.

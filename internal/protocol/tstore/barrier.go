@@ -254,6 +254,9 @@ func (b *barrier) fetchEntries(member int) {
 		return
 	}
 	appliedIndex := q.machine.state.Applied.Index
+	if !q.takeEntryFetch(member) {
+		return
+	}
 	b.race.Poll(q.nodes[member], &wire.FollowRequest{Group: q.address, Applied: q.machine.getCheckpoint(), LogEnd: q.log.last}, func(body wire.Value) {
 		switch reply := body.(type) {
 		case *wire.FollowReply:

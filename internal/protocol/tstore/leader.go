@@ -72,6 +72,8 @@ type memberProgress struct {
 	acceptedIndex uint64
 	appendLimiter repeatLimiter
 	appendTimer   appendTimer
+	// catchUpIndex ends the last append of committed entries.
+	catchUpIndex uint64
 	// sentCommit is the highest commit index that was sent to the member.
 	sentCommit uint64
 	// polledAt is the time of the last heartbeat to the member.

@@ -1,6 +1,7 @@
 package tstore
 
 import (
+	"math"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -23,6 +24,11 @@ const (
 	minFullBatchSize, membersPerWrite = 5, 5
 	// While appends wait in queues, every batch lingers, up to an interval of queueTimesPerBatch times that wait.
 	queueTimesPerBatch = 3
+	// At a queue delay of valueLimitQueueDelay, the copies of the pending values may have pendingCopyLimit bytes. See journal/write-fan-out.md.
+	valueLimitQueueDelay = 60 * time.Millisecond
+	queuePeakHalfLife    = 500 * time.Millisecond
+	pendingCopyLimit     = 500 << 10
+	minQueueSign         = 20 * time.Millisecond
 )
 
 // fullDisksDuration spans the time until a flush that has failed is tried again.
@@ -60,6 +66,8 @@ type proposalQueue struct {
 	mergedCount    int
 	timer          env.Timer
 	disksFullUntil time.Duration
+	// peakQueueDelay is the result of measureQueueDelay at peakUpdatedAt.
+	peakQueueDelay, peakUpdatedAt time.Duration
 	// isPaused keeps a leader from appending, while it transfers its leadership.
 	isPaused bool
 }
@@ -82,6 +90,30 @@ func (q *proposalQueue) refusesInlineValue(write *wire.Write) bool {
 		return false
 	}
 	return q.endpoint.Clock.Now() < q.disksFullUntil || q.endpoint.Disk.GetSpaceLevel() != env.SpaceSufficient
+}
+
+// exceedsValueLimit reports that write would add a value, for which this member's link has no room. The limit falls with the square
+// of the queue that the node's round trips show, so writes yield before reads miss their deadline. One value is always admitted.
+// It applies during an election too, because the winner would otherwise append every waiting value at once.
+func (q *proposalQueue) exceedsValueLimit(write *wire.Write) bool {
+	if q.repeats.pendingSize == 0 {
+		return false
+	}
+	ratio := float64(q.measureQueueDelay()) / float64(valueLimitQueueDelay)
+	return float64(q.repeats.pendingSize*(len(q.nodes)-1))*ratio*ratio > pendingCopyLimit && q.repeats.addsValue(write)
+}
+
+// measureQueueDelay returns the recent peak of the node's queue delay. The present one is lowest between two batches,
+// and would admit a batch that overflows the queue.
+func (q *proposalQueue) measureQueueDelay() time.Duration {
+	now := q.endpoint.Clock.Now()
+	q.peakQueueDelay = time.Duration(float64(q.peakQueueDelay) * math.Exp2(-float64(now-q.peakUpdatedAt)/float64(queuePeakHalfLife)))
+	q.peakUpdatedAt = now
+	// CheckCongestion sends pings, so it needs a sign of a queue first.
+	if max(q.leader.getAppendQueueTime(), q.endpoint.GetQueueDelay()) >= minQueueSign && q.endpoint.CheckCongestion() {
+		q.peakQueueDelay = max(q.peakQueueDelay, q.endpoint.GetQueueDelay())
+	}
+	return q.peakQueueDelay
 }
 
 // queueProposal sends the result of command to caller, unless that is nil.

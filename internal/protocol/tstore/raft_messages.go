@@ -30,9 +30,14 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 				envelope.Class = wire.ClassWrite
 			}
 		}
-		if !g.leader.takeAppend(member, converted) || g.tree.tryQueueAppend(member, envelope) {
-			return
+		switch {
+		case !g.leader.takeAppend(member, converted):
+		case g.leader.takeCatchUp(member, converted):
+			g.endpoint.SendThroughWindow(g.nodes[member], envelope)
+		case !g.tree.tryQueueAppend(member, envelope):
+			g.endpoint.SendEnvelope(g.nodes[member], envelope)
 		}
+		return
 	case pb.MsgAppResp:
 		envelope.Class = wire.ClassWrite
 	case pb.MsgHeartbeat, pb.MsgHeartbeatResp:

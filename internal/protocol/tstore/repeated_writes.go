@@ -20,11 +20,19 @@ type repeatedWrites struct {
 	*membership
 	machine *stateMachine
 
-	// pendingKeys holds, by nonce, the writes whose value is queued or undecided. isPending is the set of its values.
-	pendingKeys map[uint64]writeKey
-	isPending   map[writeKey]bool
+	// pendingKeys holds, by nonce, the writes whose value is queued or undecided. pendingSizes has the sizes of those values,
+	// and pendingSize their sum.
+	pendingKeys  map[uint64]writeKey
+	pendingSizes map[writeKey]int
+	pendingSize  int
 	// replaced holds the replaced commands, by the nonce of their no-op.
 	replaced map[uint64]*wire.Command
+}
+
+// addsValue reports that write has a fresh value, and is no repeat. It requires a state.
+func (r *repeatedWrites) addsValue(write *wire.Write) bool {
+	return index.GetFreshValueSize(&write.Record) > 0 && r.pendingSizes[writeKey{write.ID, write.Record.Key}] == 0 &&
+		!r.machine.state.HasWriteResult(write.ID, write.Record.Key, write.IDScope)
 }
 
 // replaceRepeat returns the command to append for command.
@@ -35,10 +43,12 @@ func (r *repeatedWrites) replaceRepeat(command *wire.Command) *wire.Command {
 		return command
 	}
 	if r.replaced == nil {
-		r.pendingKeys, r.isPending, r.replaced = map[uint64]writeKey{}, map[writeKey]bool{}, map[uint64]*wire.Command{}
+		r.pendingKeys, r.pendingSizes, r.replaced = map[uint64]writeKey{}, map[writeKey]int{}, map[uint64]*wire.Command{}
 	}
-	if key := (writeKey{write.ID, write.Record.Key}); !r.isPending[key] && !r.machine.state.HasWriteResult(write.ID, key.key, write.IDScope) {
-		r.pendingKeys[command.Nonce], r.isPending[key] = key, true
+	if r.addsValue(write) {
+		key := writeKey{write.ID, write.Record.Key}
+		r.pendingKeys[command.Nonce], r.pendingSizes[key] = key, len(write.Record.Inline)
+		r.pendingSize += len(write.Record.Inline)
 		return command
 	}
 	// A later leader would take a no-op with the nonce of command for the write itself.
@@ -51,7 +61,8 @@ func (r *repeatedWrites) replaceRepeat(command *wire.Command) *wire.Command {
 func (r *repeatedWrites) resolveEffect(effect index.Effect) index.Effect {
 	if key, isWrite := r.pendingKeys[effect.Nonce]; isWrite {
 		delete(r.pendingKeys, effect.Nonce)
-		delete(r.isPending, key)
+		r.pendingSize -= r.pendingSizes[key]
+		delete(r.pendingSizes, key)
 	} else if command := r.replaced[effect.Nonce]; command != nil {
 		delete(r.replaced, effect.Nonce)
 		return index.Effect{Nonce: command.Nonce, Result: r.machine.state.GetRepeatResult(command)}
@@ -59,4 +70,6 @@ func (r *repeatedWrites) resolveEffect(effect index.Effect) index.Effect {
 	return effect
 }
 
-func (r *repeatedWrites) discardAll() { r.pendingKeys, r.isPending, r.replaced = nil, nil, nil }
+func (r *repeatedWrites) discardAll() {
+	r.pendingKeys, r.pendingSizes, r.pendingSize, r.replaced = nil, nil, 0, nil
+}

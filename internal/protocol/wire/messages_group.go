@@ -37,9 +37,17 @@ type Refusal struct {
 	Reason RefusalReason
 	// Descriptor is the node's directory entry, with RefusalWrongGroup.
 	Descriptor *Descriptor
-	// Leader is the member's leader, if it has one, with RefusalNotLeader.
+	// Leader is the member's leader, if it has one, with RefusalNotLeader. See also NewLeaderOverload.
 	Leader *NodeID
 }
+
+// NewLeaderOverload returns the refusal of a write that no node should repeat or send elsewhere, because the link of leader is full.
+func NewLeaderOverload(leader NodeID) *Refusal {
+	return &Refusal{Reason: RefusalOverloaded, Leader: &leader}
+}
+
+// IsLeaderOverload reports that r is from NewLeaderOverload.
+func (r *Refusal) IsLeaderOverload() bool { return r.Reason == RefusalOverloaded && r.Leader != nil }
 
 // Acknowledgement is the reply to a request that succeeded and has no result.
 type Acknowledgement struct{}
