@@ -10,8 +10,12 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// From firstLateRound on, the shard has probably moved or is down.
-const firstLateRound = 3
+const (
+	// From firstLateRound on, the shard has probably moved or is down.
+	firstLateRound = 3
+	// A read across sites makes minReadAttemptCount attempts before its deadline, even if fewer rounds fit.
+	minReadAttemptCount = 6
+)
 
 // MemberCall is a request that any member can serve.
 type MemberCall struct {
@@ -43,13 +47,14 @@ type memberCall struct {
 	race   rpc.Race
 	group  wire.GroupAddress
 	// tried holds the members of group that have received an attempt.
-	tried []wire.NodeID
-	pacer repeatPacer
+	tried     []wire.NodeID
+	pacer     repeatPacer
+	startedAt time.Duration
 }
 
 // CallMember sends a request to the member of the current time slot, and hedges to the following ones.
 func (c *Client) CallMember(request MemberCall) {
-	call := &memberCall{MemberCall: request, client: c}
+	call := &memberCall{MemberCall: request, client: c, startedAt: c.endpoint.Clock.Now()}
 	call.race = rpc.Race{
 		Class: request.Class, Delay: SlowCallDelay, Deadline: request.Deadline,
 		RunRound: call.runRound, OnTimeout: call.fail, Trace: request.Trace, LocalRound: request.LocalRound,
@@ -92,9 +97,30 @@ func (call *memberCall) runRound(round int) {
 	if isLate && isPaid && !c.endpoint.IsImpaired() {
 		c.directory.Refresh()
 	}
+	call.tryNextMember(group)
+	if call.needsSecondAttempt(round) && c.endpoint.TryRepeat() {
+		call.tryNextMember(group)
+	}
+}
+
+func (call *memberCall) tryNextMember(group wire.GroupAddress) {
 	member := call.selectMember(group)
 	call.tried = append(call.tried, member)
 	call.sendAttempt(member, group)
+}
+
+// needsSecondAttempt reports that distance, and not a queue, leaves a read too few rounds for minReadAttemptCount attempts.
+// The first rounds have one attempt each, because an attack on one site makes them common.
+func (call *memberCall) needsSecondAttempt(round int) bool {
+	endpoint, members := call.client.endpoint, call.client.directory.GetMembers(call.Shard)
+	if round < NearAttemptCount || call.Class != wire.ClassRead || !call.race.IsRunning() || !endpoint.RoundTrip.SpansSites(members, len(members)/2+1) {
+		return false
+	}
+	now := endpoint.Clock.Now()
+	roundDuration := (now - call.startedAt) / time.Duration(round)
+	// The last attempt needs two rounds for its answer, because its member is distant and runs a distant barrier.
+	neededTime := time.Duration(minReadAttemptCount-len(call.tried)+2) * roundDuration
+	return len(call.tried) < minReadAttemptCount && now+neededTime > call.Deadline && endpoint.GetQueueAllowance() == 0 && !endpoint.IsImpaired()
 }
 
 // selectMember returns the first untried member in the order of the present slot. A hedge in a later slot thus
