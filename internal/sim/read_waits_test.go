@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -69,4 +71,27 @@ func TestReadAcrossSitesOutlastsFiveSilentMembers(t *testing.T) {
 	}, func(_ api.ReadResult, err error) { results = append(results, err) })
 	run.RunFor(2 * time.Second)
 	run.require(len(results) == 1 && results[0] == nil, "the read returned %v after %d attempts, expected an answer", results, attemptCount)
+}
+
+// The targets are those of scenarios/insider.yaml, at the onset of its block.
+func TestReadsAtTheOnsetOfABlockMeetTheLatencyTargets(t *testing.T) {
+	if *costNodeCount == 0 {
+		t.Skip("-cost.nodes is not set")
+	}
+	const maxMedian, maxTail = 10 * time.Millisecond, 120 * time.Millisecond
+	r := startCostRun(t, costProfile{*costNodeCount, 0, *costKeyCount, *costStoredCount, *costRoundTrip, *profileSeedFlag})
+	nodes := r.ListNodes()
+	r.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	r.startDesignWrites(nodes[len(nodes)/10:], r.drawKey)
+	r.runReads(5 * time.Second)
+	for _, node := range nodes[:len(nodes)/10] {
+		r.GetMachine(node).LossRate = 1
+	}
+	reads, _ := r.runReads(5 * time.Second)
+	r.require(r.GetFailure() == nil && reads.countMisses() == 0, "%v, with the failure %v, expected no miss", reads, r.GetFailure())
+	var violation error
+	if median, tail := reads.getQuantile(0.5), reads.getQuantile(0.999); median > maxMedian || tail > maxTail {
+		violation = fmt.Errorf("the median is %v and p99.9 %v, expected at most %v and %v", median, tail, maxMedian, maxTail)
+	}
+	knownbug.ExpectFailure(t, "bug-reads-miss-latency-targets", violation)
 }
