@@ -55,7 +55,6 @@ func (q *readQueue) startBarrier(readers []Reader) {
 	}
 	q.endpoint.Counters.Barriers++
 	q.roundTrip.addSample(q.endpoint.RoundTrip.Excess.GetMean())
-	q.repeatedAt = b.repeatedAt
 	q.endpoint.StartRace(&b.race)
 	for _, reader := range b.readers {
 		q.startPrefetch(&reader)
@@ -101,10 +100,7 @@ func (b *barrier) runRound(round int) {
 	// One barrier of a stalled group asks again for acknowledgements and entries, which help all of them.
 	isOldestBlocked := q.isOldestBlocked(b)
 	if missingCount := q.majority - b.tally.replyCount; round == 1 && missingCount > 0 {
-		if 2*b.tally.replyCount > q.majority {
-			q.selector.recordHedge()
-		}
-		q.late = append(q.late, b)
+		q.selector.recordHedge()
 		q.witness.watchBarrier(b)
 		b.askMembers(2*missingCount+1, false)
 	} else {
@@ -127,13 +123,9 @@ func (b *barrier) askMembers(count int, includesAnswered bool) {
 	}
 	// A reply that only waits in a queue needs no second request.
 	now := b.endpoint.Clock.Now()
-	repeatedAt := &b.repeatedAt
-	if !b.tally.hasMajority() {
-		repeatedAt = &b.queue.repeatedAt
-	}
-	mayRepeat := now >= *repeatedAt+b.endpoint.GetQueueAllowance()+b.endpoint.GetBackoff()
+	mayRepeat := now >= b.repeatedAt+b.endpoint.GetQueueAllowance()+b.endpoint.GetBackoff()
 	if mayRepeat {
-		*repeatedAt = now
+		b.repeatedAt = now
 	}
 	members := b.queue.selector.orderMembers(b.isAsked, func(member int) bool {
 		return !b.isAsked[member] || mayRepeat && (includesAnswered || b.tally.replies[member] == nil)
@@ -148,13 +140,7 @@ func (b *barrier) askMember(member int) {
 		b.isAsked[member] = true
 		b.addReply(member, b.queue.answerBarrier(b.request))
 	} else {
-		barriers := []*barrier{b}
-		for _, late := range b.queue.late {
-			if late != b && !late.tally.hasMajority() {
-				barriers = append(barriers, late)
-			}
-		}
-		b.askMemberFor(barriers, member)
+		b.askMemberFor([]*barrier{b}, member)
 	}
 }
 
