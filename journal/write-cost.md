@@ -94,3 +94,8 @@ Timings on the shared machine varied by 25% between runs of one program, so the 
 
 No function has over 4%. Allocation is 10%, spread over the rows, and its largest caller has 1.1%. The floor of 35 µs counts no table file and no state machine.
 Putting values in the log removes one replicated stage, but writes them twice, and an earlier prototype gained nothing. A value log outside Pebble would save at most half of the first row, and needs its own recovery, checks and collection.
+
+### Compared with `c3d337a` again
+
+On 4 shared cores, with `GOMAXPROCS=2` for both, 5,000 keys and one run each, format 8 had 2,740 writes a CPU-second and `c3d337a` 2,674. So the code is about as expensive, and the deficit on 32 cores probably comes from the 10 processors of a node.
+The profiles differ in small parts: stack growth has 1.9% instead of 0.3, the verified decoding of a command 2.5% instead of 1.6, and the change feed 1.1%. Sending datagrams has fallen from 9.2 to 6.3%. No change was made.
