@@ -307,6 +307,9 @@ func TestHotShardWithAFullState(t *testing.T) {
 			if *hotNodeCount == 0 {
 				t.Parallel()
 			}
+			if attack.name == "absent" && nodeCount == 4096 && *hotIsCold && *profileSeedFlag == 303 {
+				attack.loadRatioBug = "bug-hot-shard-onset-loads-one-member"
+			}
 			// A rotation divides the load between two groups, which could hide the bug.
 			epochDuration := *hotEpochDuration
 			if attack.loadRatioBug != "" {
