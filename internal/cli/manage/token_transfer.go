@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
+	"github.com/jorvik-press/shiftkv/internal/server/auth"
 )
 
 func newTokenExportCommand() *cobra.Command {
@@ -114,7 +114,7 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 		return fmt.Errorf("nothing was imported, because the file may have tokens that were revoked after %s. Retire cluster %s in favor of this one, and export again. "+
 			`If it is lost, issue new tokens, or see "shiftkv token import --help"`, formatTime(snapshot.ConfirmedAt), snapshot.ClusterID)
 	}
-	records, excludedIDs, err := s.selectImportedTokens(snapshot.Tokens, options, isFinal)
+	records, revocation, err := s.selectImportedTokens(ctx, snapshot.Tokens, options, isFinal)
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
@@ -123,9 +123,9 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 	request.KeepTokens, request.IsDryRun = options.keptIDs, true
 	// The node checks every token before the first change.
 	total, err := s.sendTokenRecords(ctx, request, records)
-	if revocation := options.revocation; err == nil && len(excludedIDs) > 0 {
+	if err == nil && len(revocation.IDs)+len(revocation.Holders) > 0 {
 		// The cluster selects what these names have replaced or created since an earlier import, and remembers them for later ones.
-		revocation.IDs, revocation.AcceptsUnknownNames, revocation.IsDryRun = slices.Concat(revocation.IDs, excludedIDs), true, options.isDryRun
+		revocation.IsDryRun = options.isDryRun
 		err = s.revokeTokens(ctx, revocation)
 	}
 	if err == nil && len(records) == 0 {
@@ -148,10 +148,14 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 	if options.isDryRun {
 		format = "Would import %d tokens, and leave out %d that this cluster has revoked.\n"
 	}
-	if _, err = fmt.Fprintf(s.output, format, total.StoredCount, total.RevokedCount); err != nil || !isFinal {
-		return err
+	if _, err = fmt.Fprintf(s.output, format, total.StoredCount, total.RevokedCount); err == nil && isFinal {
+		err = s.revokeProvisionalTokens(ctx, records, options.isDryRun)
 	}
-	return s.revokeProvisionalTokens(ctx, records, options.isDryRun)
+	if err == nil && len(total.ConflictingIDs) > 0 {
+		err = fmt.Errorf(`%d tokens were left out, because different tokens of this cluster have their IDs. Find the creators of those in "shiftkv token list", `+
+			`run "shiftkv token revoke --keep-created %s", and repeat the import`, len(total.ConflictingIDs), strings.Join(total.ConflictingIDs, " "))
+	}
+	return err
 }
 
 // sendTokenRecords sends request with each batch of records, and adds up the results.
@@ -163,6 +167,7 @@ func (s *session) sendTokenRecords(ctx context.Context, request adminapi.ImportT
 		}
 		result.StoredCount, result.RevokedCount = total.StoredCount+result.StoredCount, total.RevokedCount+result.RevokedCount
 		result.UndecidedIDs = append(total.UndecidedIDs, result.UndecidedIDs...)
+		result.ConflictingIDs = append(total.ConflictingIDs, result.ConflictingIDs...)
 		total = result
 	}
 	return total, nil
@@ -200,28 +205,55 @@ func (s *session) revokeTokens(ctx context.Context, request adminapi.RevokeToken
 	return s.finishRevocation(ctx, revocation)
 }
 
-// selectImportedTokens also returns the IDs that the revocations in options exclude.
-func (s *session) selectImportedTokens(records []publicapi.TokenRecord, options tokenImportOptions, isFinal bool) (selected []publicapi.TokenRecord, excludedIDs []string, err error) {
-	tokens, isExcluded := make([]wire.Token, len(records)), map[string]bool{}
+// selectImportedTokens also returns the revocation of the tokens that options exclude.
+func (s *session) selectImportedTokens(
+	ctx context.Context, records []publicapi.TokenRecord, options tokenImportOptions, isFinal bool,
+) (selected []publicapi.TokenRecord, revocation adminapi.RevokeTokensRequest, err error) {
+	tokens := make([]wire.Token, len(records))
 	for index, record := range records {
 		if tokens[index], err = record.ToToken(); err != nil {
-			return nil, nil, err
+			return nil, revocation, err
 		}
-		isExcluded[admin.GetTokenID(tokens[index].Hash)] = true
 	}
-	if tokens, err = admin.ExcludeRevoked(tokens, options.revocation); err != nil {
-		return nil, nil, err
+	selection, err := admin.SelectImportedTokens(tokens, options.revocation)
+	if err == nil {
+		err = s.checkImportRevocation(ctx, selection, options.revocation.IDs)
 	}
-	if len(tokens) < len(records) {
-		s.reportf("Leaving out %d tokens for --revoked and --revoked-holder.", len(records)-len(tokens))
+	if err != nil {
+		return nil, revocation, err
 	}
-	for _, token := range tokens {
-		delete(isExcluded, admin.GetTokenID(token.Hash))
+	for _, token := range selection.Duplicates {
+		s.reportf("Leaving out a token of %q, whose hash was chosen to have the ID %s, and belongs to no secret.", token.Holder, admin.GetTokenID(token.Hash))
+	}
+	if excludedCount := len(records) - len(selection.Duplicates) - len(selection.Tokens); excludedCount > 0 {
+		s.reportf("Leaving out %d tokens for --revoked and --revoked-holder.", excludedCount)
+	}
+	for _, token := range selection.Tokens {
 		if isFinal || token.Roles == wire.RoleWrite {
 			selected = append(selected, publicapi.NewTokenRecord(token))
 		} else {
 			s.reportf("Leaving out token %s of %q, which has another role than write. Issue a new one.", admin.GetTokenID(token.Hash), token.Holder)
 		}
 	}
-	return selected, slices.Sorted(maps.Keys(isExcluded)), nil
+	return selected, selection.Revocation, nil
+}
+
+// checkImportRevocation refuses a name that neither the file nor the cluster knows, and the revocation of the caller's token.
+func (s *session) checkImportRevocation(ctx context.Context, selection admin.ImportSelection, requestedIDs []string) error {
+	secret, err := s.settings.GetToken()
+	if err != nil {
+		return err
+	}
+	if ownID := admin.GetTokenID(auth.HashSecret(secret)); slices.Contains(selection.Revocation.IDs, ownID) {
+		return fmt.Errorf("--revoked or --revoked-holder selects your own token, %s: import with another one", ownID)
+	}
+	unmatched := selection.Unmatched
+	if len(unmatched.IDs)+len(unmatched.Holders) == 0 {
+		return nil
+	}
+	if len(unmatched.IDs) > 0 && len(unmatched.IDs) < len(requestedIDs) {
+		s.reportf("The file lacks %d of the IDs of --revoked. A position in an error counts only those.", len(unmatched.IDs))
+	}
+	_, err = sendAction(ctx, s, adminapi.RevokeTokens, unmatched)
+	return err
 }

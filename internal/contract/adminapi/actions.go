@@ -136,12 +136,13 @@ type RevokeTokensRequest struct {
 	IDs          []string `json:"ids"`
 	KeepsCreated bool     `json:"keep_created,omitempty"`
 	// Holders selects the tokens that these people held or issued, directly or through other tokens.
+	// It also selects what those have imported, except with IsOffboarding, whose review lists that.
 	Holders []string `json:"holders"`
 	// ListedRoles selects each token that has one of these roles, and that a review with KeepTokens would list afterwards.
 	// What it has created until then is not selected.
 	ListedRoles []string `json:"listed_roles,omitempty"`
 	KeepTokens  []string `json:"keep_tokens,omitempty"`
-	// IsOffboarding records an offboarding, which sets Settings.KeyCutoff. Later imports store only the tokens that they keep.
+	// IsOffboarding records an offboarding. Later imports store only the tokens that they keep.
 	IsOffboarding bool `json:"offboarding,omitempty"`
 	// AcceptsUnknownNames records the IDs and Holders that match no token, so that no later import stores them.
 	AcceptsUnknownNames bool `json:"accept_unknown_names,omitempty"`

@@ -101,6 +101,8 @@ type ImportedTokens struct {
 	RevokedCount int `json:"revoked_count"`
 	// UndecidedIDs are the tokens that were not stored, because no offboarding of the importing cluster has reviewed them.
 	UndecidedIDs []string `json:"undecided_ids,omitempty"`
+	// ConflictingIDs are the tokens that were not stored, because a different token with a prefix has their ID.
+	ConflictingIDs []string `json:"conflicting_ids,omitempty"`
 	// AwaitsRetirement and MayPredecessorRun are those of Succession, except in a dry run.
 	AwaitsRetirement  bool `json:"awaits_retirement,omitempty"`
 	MayPredecessorRun bool `json:"may_predecessor_run,omitempty"`

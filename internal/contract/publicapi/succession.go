@@ -70,6 +70,8 @@ type TokenRecord struct {
 	LocalAncestors        wire.TokenIDList `json:"local_ancestors,omitempty"`
 	LocalAncestorLineages wire.TokenIDList `json:"local_ancestor_lineages,omitempty"`
 	IsFromLocalFirstToken bool             `json:"is_from_local_first_token,omitempty"`
+	Importers             string           `json:"importers,omitempty"`
+	ImporterAncestors     wire.TokenIDList `json:"importer_ancestors,omitempty"`
 }
 
 // NewTokenRecord describes token.
@@ -78,7 +80,7 @@ func NewTokenRecord(token wire.Token) TokenRecord {
 		SHA256: hex.EncodeToString(token.Hash[:]), Roles: token.Roles, Prefixes: token.GetPrefixes(), IsCreateOnly: token.IsCreateOnly, RateLimit: token.RateLimit,
 		Holder: token.Holder, Issuer: token.Issuer, CreatedAt: token.CreatedAt, ExpiresAt: token.ExpiresAt, UnnamedOrigin: token.UnnamedOrigin,
 		EarlierIDs: token.EarlierIDs, Ancestors: token.Ancestors, AncestorLineages: token.AncestorLineages, IsFromFirstToken: token.IsFromFirstToken,
-		FormerChain: token.FormerChain, DelegationID: token.DelegationID,
+		FormerChain: token.FormerChain, DelegationID: token.DelegationID, Importers: token.Importers, ImporterAncestors: token.ImporterAncestors,
 		LocalAncestors: token.LocalAncestors, LocalAncestorLineages: token.LocalAncestorLineages, IsFromLocalFirstToken: token.IsFromLocalFirstToken,
 	}
 }
@@ -89,7 +91,7 @@ func (record TokenRecord) ToToken() (wire.Token, error) {
 		Roles: record.Roles, IsCreateOnly: record.IsCreateOnly, RateLimit: record.RateLimit,
 		Holder: record.Holder, Issuer: record.Issuer, CreatedAt: record.CreatedAt, ExpiresAt: record.ExpiresAt, UnnamedOrigin: record.UnnamedOrigin,
 		EarlierIDs: record.EarlierIDs, Ancestors: record.Ancestors, AncestorLineages: record.AncestorLineages, IsFromFirstToken: record.IsFromFirstToken,
-		FormerChain: record.FormerChain, DelegationID: record.DelegationID,
+		FormerChain: record.FormerChain, DelegationID: record.DelegationID, Importers: record.Importers, ImporterAncestors: record.ImporterAncestors,
 		LocalAncestors: record.LocalAncestors, LocalAncestorLineages: record.LocalAncestorLineages, IsFromLocalFirstToken: record.IsFromLocalFirstToken,
 	}
 	hash, err := hex.DecodeString(record.SHA256)

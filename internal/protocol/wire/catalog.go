@@ -129,6 +129,10 @@ type Token struct {
 	IsFromLocalFirstToken bool        `format:"8"`
 	// DelegationID is set for an admin token that a token with a prefix has created. See GetDelegationID.
 	DelegationID string `format:"8"`
+	// These are local fields too. Importers names the holder and the issuers of each importer in the chain, one a line.
+	// ImporterAncestors has the IDs and lineage IDs that the records of imported importers claim, except a first token.
+	Importers         string      `format:"8"`
+	ImporterAncestors TokenIDList `format:"8"`
 }
 
 // Settings control maintenance in the whole cluster.

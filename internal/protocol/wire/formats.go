@@ -23,7 +23,7 @@ const (
 	//   - A holder stores the committed copy sequence that its disk covers, and a row marks objects with few holders.
 	//   - A deletion has its time, so that none from a lost history applies after a generation switch.
 	//   - A token records the delegation whose quotas it shares.
-	//   - An imported token records its importer, and a revocation deletes what that has imported since the plan.
+	//   - An imported token records its importer with its chain, and a revocation deletes what that has imported since the plan.
 	//   - A leader has other members run its value offloads.
 	//   - The settings record the time of the last offboarding, before which no added node's key may have been created.
 	//   - Members forward the appends of their leader.

@@ -3010,11 +3010,11 @@ func (z *Succession) Msgsize() (s int) {
 	return
 }
 
-// marshal22Fields omits any later fields
-func (z *Token) marshal22Fields(b []byte) (o []byte, err error) {
+// marshal24Fields omits any later fields
+func (z *Token) marshal24Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendUint8(o, uint8(z.Roles))
 	o = msgp.AppendString(o, z.Prefix)
@@ -3037,6 +3037,8 @@ func (z *Token) marshal22Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, string(z.LocalAncestorLineages))
 	o = msgp.AppendBool(o, z.IsFromLocalFirstToken)
 	o = msgp.AppendString(o, z.DelegationID)
+	o = msgp.AppendString(o, z.Importers)
+	o = msgp.AppendString(o, string(z.ImporterAncestors))
 	return
 }
 
@@ -3069,8 +3071,8 @@ func (z *Token) marshal18Fields(b []byte) (o []byte, err error) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Token) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
-	case !isZero(z.LocalAncestors), !isZero(z.LocalAncestorLineages), !isZero(z.IsFromLocalFirstToken), !isZero(z.DelegationID):
-		return z.marshal22Fields(b)
+	case !isZero(z.LocalAncestors), !isZero(z.LocalAncestorLineages), !isZero(z.IsFromLocalFirstToken), !isZero(z.DelegationID), !isZero(z.Importers), !isZero(z.ImporterAncestors):
+		return z.marshal24Fields(b)
 	default:
 		return z.marshal18Fields(b)
 	}
@@ -3082,6 +3084,8 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.LocalAncestorLineages)
 	setZero(&z.IsFromLocalFirstToken)
 	setZero(&z.DelegationID)
+	setZero(&z.Importers)
+	setZero(&z.ImporterAncestors)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -3301,6 +3305,26 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Importers, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Importers")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0011 string
+			zb0011, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImporterAncestors")
+				return
+			}
+			z.ImporterAncestors = TokenIDList(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3315,7 +3339,7 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Token) Msgsize() (s int) {
-	s = 3 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Holder) + msgp.StringPrefixSize + len(z.Issuer) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.UnnamedOrigin) + msgp.StringPrefixSize + len(string(z.EarlierIDs)) + msgp.StringPrefixSize + len(string(z.Ancestors)) + msgp.StringPrefixSize + len(string(z.AncestorLineages)) + msgp.BoolSize + msgp.StringPrefixSize + len(z.FormerChain) + msgp.StringPrefixSize + len(string(z.FurtherPrefixes)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(string(z.LocalAncestors)) + msgp.StringPrefixSize + len(string(z.LocalAncestorLineages)) + msgp.BoolSize + msgp.StringPrefixSize + len(z.DelegationID)
+	s = 3 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Holder) + msgp.StringPrefixSize + len(z.Issuer) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.UnnamedOrigin) + msgp.StringPrefixSize + len(string(z.EarlierIDs)) + msgp.StringPrefixSize + len(string(z.Ancestors)) + msgp.StringPrefixSize + len(string(z.AncestorLineages)) + msgp.BoolSize + msgp.StringPrefixSize + len(z.FormerChain) + msgp.StringPrefixSize + len(string(z.FurtherPrefixes)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(string(z.LocalAncestors)) + msgp.StringPrefixSize + len(string(z.LocalAncestorLineages)) + msgp.BoolSize + msgp.StringPrefixSize + len(z.DelegationID) + msgp.StringPrefixSize + len(z.Importers) + msgp.StringPrefixSize + len(string(z.ImporterAncestors))
 	return
 }
 

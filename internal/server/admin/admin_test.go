@@ -114,7 +114,7 @@ func TestLastAdministratorIsProtected(t *testing.T) {
 	requireRefusal(t, err, "--new-holder")
 	request.ReplacementHolder = "successor"
 	_, update, err := planRevocation(catalog, rootToken, request, testTime)
-	if err != nil || len(update.DeleteTokens) != 2 || !isUnrestricted(update.PutTokens[0]) || newHolderMatcher("root")(update.PutTokens[0]) {
+	if err != nil || len(update.DeleteTokens) != 2 || !isUnrestricted(update.PutTokens[0]) || newHolderMatcher([]string{"root"}, true)(update.PutTokens[0]) {
 		t.Fatalf("planned %+v, with error %v", update, err)
 	}
 }

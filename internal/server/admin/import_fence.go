@@ -27,8 +27,7 @@ func getKeyCutoff(catalog api.Catalog) wire.Timestamp {
 }
 
 // commitAfterImportFence is updateCatalog for the plan of a revocation. An import stores tokens that no lineage of the
-// plan covers, but obeys subjects and tombstones. So a successor first commits those of holders, offboardings and missing
-// tokens, and then plans again.
+// plan covers, but obeys the recorded revocations. So a successor first commits those, and then plans again.
 func (s *Service) commitAfterImportFence(
 	ctx context.Context, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp, plan func(api.Catalog) (api.CatalogUpdate, error),
 ) (wire.Version, error) {
@@ -38,10 +37,19 @@ func (s *Service) commitAfterImportFence(
 		if isFence = false; err != nil || request.IsDryRun {
 			return update, err
 		}
-		if mayFence && len(catalog.Succession.Predecessors) > 0 {
-			missingHashes := selectMissingHashes(catalog, update.DeleteTokens)
-			if isFence = request.IsOffboarding || len(request.Holders)+len(missingHashes) > 0; isFence {
-				update = api.CatalogUpdate{RequiredTokens: []wire.Digest{actor.Hash}, DeleteTokens: missingHashes, TombstoneLineages: update.TombstoneLineages}
+		isSuccessor := len(catalog.Succession.Predecessors) > 0
+		if isSuccessor {
+			if update.Subjects, err = planScopeSubjects(catalog, actor, request.Holders); err != nil {
+				return update, err
+			}
+		}
+		if mayFence && isSuccessor {
+			markers := slices.DeleteFunc(slices.Clone(update.DeleteTokens), func(hash wire.Digest) bool { return !isMarkerHash(hash) })
+			if isFence = request.IsOffboarding || len(request.Holders)+len(markers) > 0; isFence {
+				update = api.CatalogUpdate{RequiredTokens: []wire.Digest{actor.Hash}, DeleteTokens: markers, TombstoneLineages: update.TombstoneLineages, Subjects: update.Subjects}
+				if actor.Prefix == "" || len(markers) > 0 {
+					update.Subjects = append(update.Subjects, fenceSubject)
+				}
 			}
 		}
 		if update.IsSizeLimited = request.AcceptsUnknownNames; request.IsOffboarding {
@@ -59,13 +67,4 @@ func (s *Service) commitAfterImportFence(
 		return version, err
 	}
 	return s.updateCatalog(context.WithValue(ctx, orderingKey{}, nil), actor, plan)
-}
-
-// selectMissingHashes returns those of hashes that no stored token has.
-func selectMissingHashes(catalog api.Catalog, hashes []wire.Digest) []wire.Digest {
-	isStored := map[wire.Digest]bool{}
-	for token := range catalog.Tokens {
-		isStored[token.Hash] = true
-	}
-	return slices.DeleteFunc(slices.Clone(hashes), func(hash wire.Digest) bool { return isStored[hash] })
 }

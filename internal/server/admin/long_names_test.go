@@ -15,7 +15,7 @@ import (
 
 // A normalization that expands its input allocates.
 func TestHolderMatcherNormalizesNoLongOrRepeatedName(t *testing.T) {
-	longName, matchesHolder := strings.Repeat("\ufdfa", 65), newHolderMatcher("contractor")
+	longName, matchesHolder := strings.Repeat("\ufdfa", 65), newHolderMatcher([]string{"contractor"}, true)
 	if count := testing.AllocsPerRun(100, func() {
 		if IsSamePerson(longName, "contractor") || matchesHolder(wire.Token{Holder: "\ufdfa"}) {
 			t.Error("another name matches contractor")

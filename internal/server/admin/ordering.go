@@ -53,8 +53,8 @@ type ordering struct {
 	ticket Ticket
 	// The action is outdated once another has committed one of its subjects or dependencies. It commits only subjects.
 	subjects, dependencies []string
-	// isUnconditional exempts an offboarding, which a thief could otherwise outdate continually.
-	isUnconditional bool
+	// offboardingSubject is set for an offboarding. Only that subject outdates it, because a thief could commit the others continually.
+	offboardingSubject string
 }
 
 type orderingKey struct{}
@@ -66,23 +66,30 @@ func formatSubjects[Name any](kind string, names ...Name) (subjects []string) {
 	return subjects
 }
 
-// getHolderSubject returns the subject of a revocation by holder.
+// getHolderSubject returns the subject of a revocation by holder whose token has no prefix.
 func getHolderSubject(name string) string { return "holder/" + foldName(name) }
+
+// getDelegateSubject returns the subject of a revocation by holder whose token has a prefix. No name contains issuerSeparator.
+func getDelegateSubject(name string) string { return getHolderSubject(name) + issuerSeparator }
 
 // getSubjects returns the fields of ordering for the request of an action. Creating or revoking one token needs no
 // subject, because its tombstone is final.
 func getSubjects(actor wire.Token, request any) (subjects, dependencies []string) {
 	switch request := request.(type) {
 	case adminapi.CreateTokensRequest:
-		dependencies = []string{getHolderSubject(actor.Holder)}
+		dependencies = []string{getHolderSubject(actor.Holder), getDelegateSubject(actor.Holder)}
 		for _, token := range request.Tokens {
-			dependencies = append(dependencies, getHolderSubject(token.Holder))
+			dependencies = append(dependencies, getHolderSubject(token.Holder), getDelegateSubject(token.Holder))
 		}
 	case adminapi.RevokeTokensRequest:
+		if request.IsDryRun {
+			break
+		}
 		for _, holder := range request.Holders {
-			if !request.IsDryRun {
-				subjects = append(subjects, getHolderSubject(holder))
-			}
+			subjects, dependencies = append(subjects, getHolderSubject(holder)), append(dependencies, getDelegateSubject(holder))
+		}
+		if actor.Prefix != "" {
+			subjects, dependencies = dependencies, subjects
 		}
 	case adminapi.ReviewRequest:
 		if !request.IsDryRun {
@@ -147,8 +154,11 @@ func (s *Service) StartAction(ctx context.Context, actor wire.Token, ticket Tick
 		return ctx, err
 	}
 	subjects, dependencies := getSubjects(actor, request)
-	revocation, _ := request.(adminapi.RevokeTokensRequest)
-	orderedContext := context.WithValue(ctx, orderingKey{}, ordering{ticket, subjects, dependencies, revocation.IsOffboarding})
+	action := ordering{ticket: ticket, subjects: subjects, dependencies: dependencies}
+	if revocation, _ := request.(adminapi.RevokeTokensRequest); revocation.IsOffboarding && !revocation.IsDryRun {
+		action.offboardingSubject = "offboarding-by/" + GetTokenID(actor.Hash)
+	}
+	orderedContext := context.WithValue(ctx, orderingKey{}, action)
 	switch request.(type) {
 	case adminapi.ShardSelection, adminapi.ShardRestore:
 		// These change a data shard, so their subjects need an update of their own.
@@ -169,8 +179,12 @@ func orderUpdate(ctx context.Context, catalog api.Catalog, update *api.CatalogUp
 	for _, node := range update.PutNodes {
 		subjects = append(subjects, formatSubjects("node", node.ID)...)
 	}
-	update.Subjects, update.Dependencies = slices.Compact(slices.Sorted(slices.Values(slices.Concat(update.Subjects, subjects)))), action.dependencies
-	if action.isUnconditional {
+	update.Subjects, update.Dependencies = slices.Compact(slices.Sorted(slices.Values(slices.Concat(update.Subjects, subjects)))), slices.Concat(update.Dependencies, action.dependencies)
+	if action.offboardingSubject != "" {
+		if catalog.History.GetSubjectVersion(action.offboardingSubject) > action.ticket.Version {
+			return adminapi.ErrOutdatedAction.WithDetail("another offboarding by this token was committed after this one was sent")
+		}
+		update.Subjects = append(update.Subjects, action.offboardingSubject)
 		return checkTicketPresent(ctx)
 	}
 	for _, subject := range slices.Concat(subjects, action.dependencies) {

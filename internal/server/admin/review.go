@@ -5,7 +5,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -164,7 +163,7 @@ func planReview(
 // reviewTokens also returns the IDs of the valid tokens that need no decision.
 func reviewTokens(catalog api.Catalog, actor wire.Token, request adminapi.ReviewRequest) (_ adminapi.Review, isTrusted map[string]bool) {
 	isKept, isValid, isTrusted := newIDSet(request.KeepTokens), idSet{}, map[string]bool{}
-	matchesHolder := newHolderMatcher(request.Holders...)
+	matchesHolder := newHolderMatcher(request.Holders, false)
 	tokens := slices.DeleteFunc(slices.Collect(catalog.Tokens), func(token wire.Token) bool {
 		if token.Hash == actor.Hash {
 			return request.ReplacesOwnToken
@@ -179,15 +178,18 @@ func reviewTokens(catalog api.Catalog, actor wire.Token, request adminapi.Review
 			isVouching[id] = true
 		}
 	}
-	isSamePerson := newCachingComparison()
+	isSamePerson, isRevoked := newCachingComparison(), selectRevokedIDs(catalog, request.KeepTokens)
 	// A token's local creator has a shorter local chain, so it is classified first.
 	slices.SortStableFunc(tokens, func(first, second wire.Token) int { return len(first.LocalAncestors) - len(second.LocalAncestors) })
 	var undecided, kept []wire.Token
 	for _, token := range tokens {
 		id, origin := GetTokenID(token.Hash), findUnnamedOrigin(token, isSamePerson)
 		// An importer can forge any record, so the ancestors in a record count only if its importer is trusted.
-		creatorID := string(token.LocalAncestors[strings.LastIndexByte(string(token.LocalAncestors), ' ')+1:])
+		creatorID := getLastID(token.LocalAncestors)
 		isCredible := creatorID == "" || isVouching[creatorID] || isTrusted[creatorID]
+		if !isCredible && isRevoked[id] && token.Hash != actor.Hash { // The record may be forged with the ID of a revoked creator that is kept.
+			isKept[id], isVouching[id] = false, false
+		}
 		switch {
 		case token.Hash == actor.Hash:
 			isTrusted[id] = true

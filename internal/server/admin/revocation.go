@@ -136,15 +136,25 @@ func newPersonFinder(people []string) func(name string) (foldedName string, isFo
 	}
 }
 
-// newHolderMatcher returns a function that reports whether one of people held or issued a token.
-func newHolderMatcher(people ...string) func(wire.Token) bool {
+// getPeople returns the holder and the issuers of token, and with includesImporters also its importers.
+func getPeople(token wire.Token, includesImporters bool) []string {
+	people := append(getIssuers(token), token.Holder)
+	if includesImporters {
+		people = append(people, splitNames(token.Importers)...)
+	}
+	return people
+}
+
+// newHolderMatcher returns a function that reports whether one of people is in the result of getPeople for a token.
+func newHolderMatcher(people []string, includesImporters bool) func(wire.Token) bool {
 	findPerson := newPersonFinder(people)
 	matchesName := func(name string) bool {
 		_, isFound := findPerson(name)
 		return isFound
 	}
 	return func(token wire.Token) bool {
-		return len(people) > 0 && (matchesName(token.Holder) || slices.ContainsFunc(getIssuers(token), matchesName))
+		return len(people) > 0 && (matchesName(token.Holder) || slices.ContainsFunc(getIssuers(token), matchesName) ||
+			includesImporters && slices.ContainsFunc(splitNames(token.Importers), matchesName))
 	}
 }
 
@@ -175,7 +185,9 @@ func buildReplacement(actor wire.Token, request adminapi.RevokeTokensRequest, no
 		// A person could otherwise escape their offboarding by giving their token another name.
 		issuers, token.UnnamedOrigin = getChain(actor), GetTokenID(token.Hash)
 	}
-	remaining := slices.DeleteFunc(slices.Clone(issuers), func(name string) bool { return containsPerson(request.Holders, name) })
+	isRevokedHolder := func(name string) bool { return containsPerson(request.Holders, name) }
+	token.Importers = strings.Join(slices.DeleteFunc(splitNames(actor.Importers), isRevokedHolder), issuerSeparator)
+	remaining := slices.DeleteFunc(slices.Clone(issuers), isRevokedHolder)
 	if len(remaining) < len(issuers) {
 		token.UnnamedOrigin = GetTokenID(token.Hash)
 	}
@@ -224,7 +236,7 @@ func planRevocation(
 			update.RequiredTokens = append(update.RequiredTokens, token.Hash)
 		}
 	}
-	addMissingTombstones(&update, catalog, revoked, request)
+	addRevocationMarkers(&update, catalog, actor, revoked, request)
 	update.RevokedLineages, update.SparedLineages = selection.revokedLineages, selection.sparedLineages
 	// requireRemaining makes the update conditional on a token that qualifies, which a concurrent revocation may delete.
 	requireRemaining := func(qualifies func(wire.Token) bool) bool {

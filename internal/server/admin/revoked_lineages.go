@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"encoding/hex"
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
@@ -43,44 +42,6 @@ func getTombstoneLineages(revoked []wire.Token, actor wire.Token, request admina
 	return lineages
 }
 
-// addMissingTombstones records each of ids that only the revoked tokens name, as a creator or a predecessor. A successor
-// cluster may lack that token, and a later import must not store it. Its hash is unknown, so the tombstone pads the ID with zeros.
-func addMissingTombstones(update *api.CatalogUpdate, catalog api.Catalog, revoked []wire.Token, request adminapi.RevokeTokensRequest) {
-	ids := request.IDs
-	isMissing := newIDSet(ids)
-	for id := range selectRevokedIDs(catalog, ids) {
-		isMissing[id] = false
-	}
-	for token := range catalog.Tokens {
-		delete(isMissing, GetTokenID(token.Hash))
-	}
-	addTombstone := func(id, lineageID string) {
-		var hash wire.Digest
-		if idBytes, err := hex.DecodeString(id); isMissing[id] && err == nil && len(idBytes) == wire.TokenIDSize {
-			copy(hash[:], idBytes)
-			update.DeleteTokens, update.TombstoneLineages[hash], isMissing[id] = append(update.DeleteTokens, hash), lineageID, false
-		}
-	}
-	for _, token := range revoked {
-		for _, id := range token.EarlierIDs.GetIDs() {
-			addTombstone(id, token.GetLineageID())
-		}
-		lineageIDs := token.AncestorLineages.GetIDs()
-		for index, id := range token.Ancestors.GetIDs() {
-			if index > 0 || token.IsFromFirstToken {
-				addTombstone(id, lineageIDs[index])
-			} else {
-				addTombstone(id, "")
-			}
-		}
-	}
-	if request.AcceptsUnknownNames && !request.KeepsCreated { // A tombstone keeps an import from storing the descendants too.
-		for _, id := range ids {
-			addTombstone(id, id)
-		}
-	}
-}
-
 // findRevokedLineages returns the lineages of those ids that are revoked.
 // untracedIDs are those whose lineage no tombstone and no complete list of ancestors records.
 func findRevokedLineages(catalog api.Catalog, stored []wire.Token, ids []string) (lineageIDs, untracedIDs []string) {
@@ -90,6 +51,9 @@ func findRevokedLineages(catalog api.Catalog, stored []wire.Token, ids []string)
 	isRequested, validIDs, ancestorLineages, tombstoneLineages := newIDSet(ids), collectOwnIDs(stored), map[string]string{}, idSet{}
 	isClassified := idSet{}
 	for hash, lineageID := range catalog.History.VisitRevokedTokens {
+		if isMarkerHash(hash) && hash[len(hash)-1] == keepCreatedMarker {
+			continue
+		}
 		if isRequested[lineageID] {
 			tombstoneLineages[lineageID] = true
 		}

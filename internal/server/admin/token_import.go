@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"reflect"
@@ -27,11 +29,14 @@ func (s *Service) ImportTokens(ctx context.Context, actor wire.Token, request ad
 	if !isFinal && !request.AcceptsLaterRevocations {
 		return result, adminapi.ErrRefused.WithDetail("the snapshot is not from a cluster that was retired in favor of this one, so it may have tokens that were revoked later")
 	}
+	importers, importerAncestors := getImporterChain(actor)
 	for index, record := range request.Tokens {
 		var err error
-		if tokens[index], err = parseTokenRecord(record, actor); err != nil {
+		if tokens[index], err = parseTokenRecord(record); err != nil {
 			return result, publicapi.ErrMalformedRequest.WithDetail("%v", err)
 		}
+		setLocalCreator(&tokens[index], actor)
+		tokens[index].Importers, tokens[index].ImporterAncestors = importers, importerAncestors
 		if tokens[index].IsProvisional = !isFinal; !isFinal && record.Roles != wire.RoleWrite {
 			return result, adminapi.ErrRefused.WithDetail("token %s can do more than write, and may have been revoked after the snapshot", GetTokenID(tokens[index].Hash))
 		}
@@ -64,8 +69,32 @@ func (s *Service) ImportTokens(ctx context.Context, actor wire.Token, request ad
 	return result, err
 }
 
-// parseTokenRecord makes the holder of actor an issuer, so that the offboarding of that holder covers a forged record.
-func parseTokenRecord(record publicapi.TokenRecord, actor wire.Token) (wire.Token, error) {
+// getImporterChain returns wire.Token.Importers and ImporterAncestors for a token that actor imports.
+func getImporterChain(actor wire.Token) (names string, ancestors wire.TokenIDList) {
+	joinUnique := func(elements []string, separator string) string {
+		return strings.Join(slices.Compact(slices.Sorted(slices.Values(elements))), separator)
+	}
+	if actor.LocalAncestors != "" {
+		ancestors = wire.TokenIDList(joinUnique(getClaimedAncestors(actor), " "))
+	}
+	return joinUnique(getPeople(actor, true), issuerSeparator), ancestors
+}
+
+// getClaimedAncestors returns the IDs outside the local chain of token whose revocation selects it.
+func getClaimedAncestors(token wire.Token) []string {
+	ids, lineageIDs := token.Ancestors.GetIDs(), token.AncestorLineages.GetIDs()
+	if token.IsFromFirstToken && len(ids) > 0 {
+		ids, lineageIDs = ids[1:], lineageIDs[1:]
+	}
+	return slices.Concat(ids, lineageIDs, token.ImporterAncestors.GetIDs())
+}
+
+func isTokenID(id string) bool {
+	idBytes, err := hex.DecodeString(id)
+	return err == nil && len(idBytes) == wire.TokenIDSize && hex.EncodeToString(idBytes) == id
+}
+
+func parseTokenRecord(record publicapi.TokenRecord) (wire.Token, error) {
 	token, err := record.ToToken()
 	if err = errors.Join(err, checkPrefixes(record.Prefixes), checkHolder(token.Holder)); err != nil {
 		return token, err
@@ -73,9 +102,10 @@ func parseTokenRecord(record publicapi.TokenRecord, actor wire.Token) (wire.Toke
 	if token.Roles == 0 || token.Roles&^wire.AllRoles != 0 {
 		return token, fmt.Errorf("token %s has the unknown roles %d", GetTokenID(token.Hash), token.Roles)
 	}
-	setLocalCreator(&token, actor)
-	if !newHolderMatcher(actor.Holder)(token) {
-		token.Issuer = strings.Join(append([]string{actor.Holder}, getIssuers(token)...), issuerSeparator)
+	for _, list := range []string{string(token.EarlierIDs), string(token.Ancestors), string(token.AncestorLineages), token.UnnamedOrigin, token.DelegationID} {
+		if list != "" && slices.ContainsFunc(strings.Split(list, " "), func(id string) bool { return !isTokenID(id) }) {
+			return token, fmt.Errorf("token %s has the ID list %.50q, expected IDs of %d hexadecimal digits with one space between them", GetTokenID(token.Hash), list, 2*wire.TokenIDSize)
+		}
 	}
 	return token, nil
 }
@@ -95,11 +125,11 @@ func checkTokenSource(catalog api.Catalog, clusterID string) error {
 	return nil
 }
 
-// planTokenImport skips each token that a revocation in this cluster has selected, or would have selected. An offboarding
-// has reviewed only the stored tokens, so after one it also skips the others, unless isKept has them or an ancestor.
+// planTokenImport skips each token that a recorded revocation selects. An offboarding has reviewed only the stored
+// tokens, so after one it also skips the others, unless isKept has them or an ancestor.
 func planTokenImport(catalog api.Catalog, tokens []wire.Token, isKept idSet) (update api.CatalogUpdate, result adminapi.ImportedTokens) {
 	// A record must not share an ID with another token, or its descendants would count as those of that token.
-	storedTokens, isUsed, isRevoked := make(map[wire.Digest]*wire.Token, len(tokens)), idSet{}, idSet{}
+	storedTokens, isUsed, isUsedWithPrefix := make(map[wire.Digest]*wire.Token, len(tokens)), idSet{}, idSet{}
 	for _, token := range tokens {
 		storedTokens[token.Hash] = nil
 	}
@@ -108,26 +138,31 @@ func planTokenImport(catalog api.Catalog, tokens []wire.Token, isKept idSet) (up
 			storedTokens[token.Hash] = new(token)
 		}
 		for _, id := range getOwnIDs(token) {
+			isUsed[id], isUsedWithPrefix[id] = true, token.Prefix != ""
+		}
+		// A revoked creator that this cluster has observed keeps its ID while it has descendants.
+		view := token.GetLocalView()
+		for _, id := range slices.Concat(view.Ancestors.GetIDs(), view.AncestorLineages.GetIDs()) {
 			isUsed[id] = true
 		}
 	}
 	for token := range catalog.Tokens {
 		addStoredToken(token)
 	}
-	for hash, lineageID := range catalog.History.VisitRevokedTokens {
-		isRevoked[GetTokenID(hash)], isRevoked[lineageID] = true, true
-	}
-	isHolderRevoked := func(name string) bool { return catalog.History.GetSubjectVersion(getHolderSubject(name)) != 0 }
-	hasOffboarded := getKeyCutoff(catalog) != 0
+	revocations, hasOffboarded := loadRecordedRevocations(catalog.History), getKeyCutoff(catalog) != 0
 	for _, token := range tokens {
-		claimedIDs := slices.Concat(getOwnIDs(token), token.Ancestors.GetIDs(), token.AncestorLineages.GetIDs())
 		switch stored := storedTokens[token.Hash]; {
 		case stored != nil:
 			// The final record and its importer replace the provisional ones. It can only write, like them, so it has no descendants.
-			if result.StoredCount++; stored.IsProvisional && !token.IsProvisional && token.Roles == wire.RoleWrite && token.EarlierIDs == "" {
+			result.StoredCount++
+			if stored.IsProvisional && !token.IsProvisional && token.Roles == wire.RoleWrite && token.EarlierIDs == "" {
 				update.PutTokens = append(update.PutTokens, token)
 			}
-		case isRevoked.containsAny(claimedIDs), isUsed.containsAny(getOwnIDs(token)), slices.ContainsFunc(append(getIssuers(token), token.Holder), isHolderRevoked):
+		case revocations.selectsToken(token), isMarkerHash(token.Hash):
+			result.RevokedCount++
+		case isUsedWithPrefix[GetTokenID(token.Hash)]:
+			result.ConflictingIDs = append(result.ConflictingIDs, GetTokenID(token.Hash))
+		case slices.ContainsFunc(getOwnIDs(token), func(id string) bool { return isUsed[id] }):
 			result.RevokedCount++
 		case hasOffboarded && !isKept[GetTokenID(token.Hash)] && !isKept.containsAny(token.Ancestors.GetIDs()):
 			result.UndecidedIDs = append(result.UndecidedIDs, GetTokenID(token.Hash))
@@ -137,14 +172,44 @@ func planTokenImport(catalog api.Catalog, tokens []wire.Token, isKept idSet) (up
 			addStoredToken(token)
 		}
 	}
-	// Any concurrent revocation could cover these tokens, so the commit needs this version of the catalog.
-	update.RequiresVersion = true
+	update.Dependencies = listImportDependencies(update.PutTokens)
 	return update, result
 }
 
-// ExcludeRevoked returns the tokens that request would leave. Each of its IDs and holders must select a token.
-func ExcludeRevoked(tokens []wire.Token, request adminapi.RevokeTokensRequest) ([]wire.Token, error) {
-	selection, err := selectTokens(api.Catalog{}, tokens, wire.Token{}, request, 0)
-	isRevoked := collectOwnIDs(selection.tokens)
-	return slices.DeleteFunc(slices.Clone(tokens), func(token wire.Token) bool { return isRevoked[GetTokenID(token.Hash)] }), err
+// ImportSelection divides the tokens of a file.
+type ImportSelection struct {
+	// Tokens are those to import, oldest first.
+	Tokens []wire.Token
+	// Duplicates have the ID of an older token. They were created with a chosen hash, so nobody has their secret.
+	Duplicates []wire.Token
+	// Revocation ends the excluded tokens in the importing cluster, and records them for later imports.
+	Revocation adminapi.RevokeTokensRequest
+	// Unmatched has the IDs and holders that select no token of the file, and that the cluster must therefore know.
+	Unmatched adminapi.RevokeTokensRequest
+}
+
+// SelectImportedTokens applies request, the revocations that a file lacks, to its tokens.
+func SelectImportedTokens(tokens []wire.Token, request adminapi.RevokeTokensRequest) (result ImportSelection, _ error) {
+	isUsed := idSet{}
+	for _, token := range slices.SortedStableFunc(slices.Values(tokens), func(first, second wire.Token) int { return cmp.Compare(first.CreatedAt, second.CreatedAt) }) {
+		if id := GetTokenID(token.Hash); isUsed[id] || isMarkerHash(token.Hash) {
+			result.Duplicates = append(result.Duplicates, token)
+		} else {
+			isUsed[id], result.Tokens = true, append(result.Tokens, token)
+		}
+	}
+	request.AcceptsUnknownNames = true
+	selection, err := selectTokens(api.Catalog{}, result.Tokens, wire.Token{}, request, 0)
+	result.Unmatched = adminapi.RevokeTokensRequest{KeepsCreated: request.KeepsCreated, IsDryRun: true}
+	result.Unmatched.IDs, result.Unmatched.Holders = findUnmatchedNames(selection.tokens, request)
+	result.Revocation, result.Revocation.IDs = request, slices.Clone(request.IDs)
+	matchesHolder, isRequested, isExcluded := newHolderMatcher(request.Holders, false), newIDSet(request.IDs), map[wire.Digest]bool{}
+	for _, token := range selection.tokens {
+		// Only the file links the other tokens to request: by their earlier importer, or by the names of formats 1 and 2.
+		if isExcluded[token.Hash] = true; !matchesHolder(token) && !isRequested.containsAny(slices.Concat(getOwnIDs(token), token.Ancestors.GetIDs())) {
+			result.Revocation.IDs = append(result.Revocation.IDs, GetTokenID(token.Hash))
+		}
+	}
+	result.Tokens = slices.DeleteFunc(result.Tokens, func(token wire.Token) bool { return isExcluded[token.Hash] })
+	return result, err
 }

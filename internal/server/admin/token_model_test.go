@@ -16,7 +16,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
-var modelSeedCount = flag.Int("model-seeds", 200, "number of seeds of TestNoTokenEscapesARevocation")
+var modelSeedCount = flag.Int("model-seeds", 200, "number of seeds of each model test")
 
 var modelHolders = []string{"", "alice", "bob", "contractor", "deploy-bot"}
 
@@ -48,6 +48,8 @@ type tokenModel struct {
 	tokens   map[wire.Digest]*modelToken
 	file     []wire.Token
 	operator wire.Token
+	// revokedBySelf has the tokens that have revoked or replaced themselves.
+	revokedBySelf idSet
 }
 
 func drawElement[Element any](model *tokenModel, elements []Element) Element {
@@ -68,7 +70,7 @@ func (model *tokenModel) drawSpecification(creator wire.Token) adminapi.TokenSpe
 }
 
 func newTokenModel(t *testing.T, seed int) *tokenModel {
-	model := &tokenModel{T: t, random: rand.New(rand.NewPCG(uint64(seed), 0)), tokens: map[wire.Digest]*modelToken{}}
+	model := &tokenModel{T: t, random: rand.New(rand.NewPCG(uint64(seed), 0)), tokens: map[wire.Digest]*modelToken{}, revokedBySelf: idSet{}}
 	newFirstToken := func() wire.Token {
 		hash, _ := model.addSecret(nil)
 		digest, _ := config.ParseDigest(hash)
@@ -150,8 +152,10 @@ func (model *tokenModel) performRandomAction() {
 	var err error
 	switch kind := model.random.IntN(10); {
 	case kind < 2 && actor != model.operator:
+		model.revokedBySelf[GetTokenID(actor.Hash)] = true
 		_, err = model.service.RevokeTokens(model.Context(), actor, adminapi.RevokeTokensRequest{ReplacementSHA256: model.addReplacement(actor)})
 	case kind == 2 && actor != model.operator:
+		model.revokedBySelf[GetTokenID(actor.Hash)] = true
 		_, err = model.service.RevokeTokens(model.Context(), actor, adminapi.RevokeTokensRequest{IDs: []string{GetTokenID(actor.Hash)}, KeepsCreated: true})
 	case kind == 3, kind == 4:
 		model.importTokens(actor, slices.DeleteFunc(slices.Clone(model.file), func(wire.Token) bool { return model.random.IntN(2) == 0 }))
@@ -213,10 +217,12 @@ func (model *tokenModel) checkRevocationByID() (isCommitted bool) {
 }
 
 func (model *tokenModel) checkRevocationByHolder() {
+	held := slices.DeleteFunc(append(model.backend.listTokens(), model.file...), func(token wire.Token) bool { return token.Holder != "contractor" })
 	model.requireSuccess(model.revokeUnderContention(adminapi.RevokeTokensRequest{Holders: []string{"contractor"}, AcceptsUnknownNames: true}))
 	model.requireRevoked("the revocation by holder", func(_ wire.Token, token *modelToken) bool {
-		return slices.ContainsFunc(model.file, func(record wire.Token) bool {
-			return record.Holder == "contractor" && token.descendsFrom(model.tokens[record.Hash], nil, false)
+		return slices.ContainsFunc(held, func(record wire.Token) bool {
+			ancestor := model.tokens[record.Hash]
+			return token.descendsFrom(ancestor, nil, false) || token.descendsFrom(ancestor, nil, true)
 		})
 	})
 }
@@ -237,7 +243,13 @@ func (model *tokenModel) checkOffboarding() {
 			request.KeepTokens = append(request.KeepTokens, GetTokenID(candidate.Hash))
 		}
 	}
+	model.revokedBySelf = idSet{}
 	model.requireSuccess(model.revokeUnderContention(request))
+	expectedIDs := slices.DeleteFunc(slices.Clone(request.KeepTokens), func(id string) bool { return model.revokedBySelf[id] })
+	isValid := collectOwnIDs(model.backend.listTokens())
+	if index := slices.IndexFunc(expectedIDs, func(id string) bool { return !isValid[id] }); index >= 0 {
+		model.Fatalf("the offboarding has revoked the kept token %s", expectedIDs[index])
+	}
 	model.requireRevoked("the offboarding", func(_ wire.Token, token *modelToken) bool { return token.isStolen })
 }
 

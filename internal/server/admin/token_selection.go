@@ -23,7 +23,7 @@ func selectTokens(
 ) (selection tokenSelection, _ error) {
 	views := appendLocalViews(stored, actor)
 	lineageIDs, untracedIDs := findRevokedLineages(catalog, views, request.IDs)
-	matchesID, matchesHolder := newIDMatcher(stored, actor, request, lineageIDs...), newHolderMatcher(request.Holders...)
+	matchesID, matchesHolder := newIDMatcher(stored, actor, request, lineageIDs...), newHolderMatcher(request.Holders, !request.IsOffboarding)
 	isListed := newIDSet(listedIDs)
 	if len(request.ListedRoles) > 0 && request.ReplacementSHA256 != "" {
 		isListed[GetTokenID(actor.Hash)] = true // A review would list what a copy of it creates concurrently.
@@ -106,8 +106,15 @@ func newIDMatcher(stored []wire.Token, actor wire.Token, request adminapi.Revoke
 			}
 		}
 	}
+	isActorAncestor := newIDSet(append(getClaimedAncestors(actor), actor.GetLineageID()))
+	hasImporterAncestor := func(token wire.Token) bool {
+		return slices.ContainsFunc(token.ImporterAncestors.GetIDs(), func(id string) bool {
+			isThroughActor := isActorAncestor[id] && !isParent[actor.GetLineageID()] && isActorOrDescendant(token.GetLocalView(), actor.GetLocalView())
+			return isParent[id] && token != actor && !isThroughActor
+		})
+	}
 	return func(token wire.Token) bool {
-		return isNamed(token) || isInferred(token) || hasAncestor(token, isParent, actor) ||
+		return isNamed(token) || isInferred(token) || hasImporterAncestor(token) || hasAncestor(token, isParent, actor) ||
 			token.LocalAncestors != "" && hasAncestor(token.GetLocalView(), isParent, actor)
 	}
 }
@@ -144,28 +151,33 @@ func checkNamesMatch(catalog api.Catalog, selected []wire.Token, request adminap
 	if request.AcceptsUnknownNames {
 		return nil
 	}
-	isKnown := selectRevokedIDs(catalog, request.IDs)
-	for _, token := range selected {
-		// The catalog may have dropped the tombstone of a predecessor or creator.
-		maps.Copy(isKnown, newIDSet(getRelatedIDs(token)))
-	}
-	if index := slices.IndexFunc(request.IDs, func(id string) bool { return !isKnown[id] }); index >= 0 {
+	unmatchedIDs, unmatchedHolders := findUnmatchedNames(selected, request)
+	isUnmatched, isRevoked := newIDSet(unmatchedIDs), selectRevokedIDs(catalog, unmatchedIDs)
+	if index := slices.IndexFunc(request.IDs, func(id string) bool { return isUnmatched[id] && !isRevoked[id] }); index >= 0 {
 		return adminapi.ErrRefused.WithDetail("the ID at position %d matches no token", index+1)
 	}
-	findPerson, isMatched := newPersonFinder(request.Holders), map[string]bool{}
-	for _, token := range selected {
-		for _, name := range append(getIssuers(token), token.Holder) {
-			if foldedName, isFound := findPerson(name); isFound {
-				isMatched[foldedName] = true
-			}
-		}
-	}
-	for _, person := range request.Holders {
-		wasRevoked := catalog.History != nil && catalog.History.GetSubjectVersion(getHolderSubject(person)) != 0
-		if !wasRevoked && !isMatched[foldName(person)] {
+	for _, person := range unmatchedHolders {
+		wasRevoked := catalog.History != nil && max(catalog.History.GetSubjectVersion(getHolderSubject(person)), catalog.History.GetSubjectVersion(getDelegateSubject(person))) != 0
+		if !wasRevoked {
 			return adminapi.ErrRefused.WithDetail("no token was held or issued by %q. If the name is right, they were revoked by ID, before an upgrade or long ago: "+
 				`continue an offboarding with --no-tokens instead of --holder. In a successor, name them in the --revoked-holder of each later token import`, adminapi.RedactSecrets(person))
 		}
 	}
 	return nil
+}
+
+// findUnmatchedNames returns the IDs and holders of request that none of selected names.
+func findUnmatchedNames(selected []wire.Token, request adminapi.RevokeTokensRequest) (ids, holders []string) {
+	findPerson, isMatchedID, isMatchedHolder := newPersonFinder(request.Holders), idSet{}, map[string]bool{}
+	for _, token := range selected {
+		// The catalog may have dropped the tombstone of a predecessor or creator.
+		maps.Copy(isMatchedID, newIDSet(getRelatedIDs(token)))
+		for _, name := range getPeople(token, true) {
+			if foldedName, isFound := findPerson(name); isFound {
+				isMatchedHolder[foldedName] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(request.IDs), func(id string) bool { return isMatchedID[id] }),
+		slices.DeleteFunc(slices.Clone(request.Holders), func(person string) bool { return isMatchedHolder[foldName(person)] })
 }

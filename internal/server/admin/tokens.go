@@ -35,11 +35,14 @@ func GetTokenID(hash wire.Digest) string { return wire.GetTokenID(hash) }
 
 // getIssuers returns everyone who could have seen the secret of token, other than its holder. Each token
 // stores the whole chain, so revoking an intermediate token does not hide the tokens that it created.
-func getIssuers(token wire.Token) []string {
-	if token.Issuer == "" {
+func getIssuers(token wire.Token) []string { return splitNames(token.Issuer) }
+
+// splitNames returns the names in wire.Token.Issuer or wire.Token.Importers.
+func splitNames(names string) []string {
+	if names == "" {
 		return []string{}
 	}
-	return strings.Split(token.Issuer, issuerSeparator)
+	return strings.Split(names, issuerSeparator)
 }
 
 // IsSamePerson compares names without case, invisible characters and repeated spaces, and in Unicode form NFKC, so that two
@@ -136,7 +139,7 @@ func getOwnIDs(token wire.Token) []string {
 
 // getRelatedIDs is getOwnIDs with the IDs of the tokens that created or imported token.
 func getRelatedIDs(token wire.Token) []string {
-	return slices.Concat(getOwnIDs(token), token.Ancestors.GetIDs(), token.LocalAncestors.GetIDs())
+	return slices.Concat(getOwnIDs(token), token.Ancestors.GetIDs(), token.LocalAncestors.GetIDs(), token.ImporterAncestors.GetIDs())
 }
 
 // idSet is a set of token IDs.
@@ -270,6 +273,7 @@ func buildToken(specification adminapi.TokenSpecification, actor wire.Token, now
 	token.IsFromFirstToken, token.HasLimitedCreator = actor.IsFromFirstToken || isFirstToken(actor), actor.RateLimit != 0
 	if actor.LocalAncestors != "" {
 		setLocalCreator(&token, actor)
+		token.Importers, token.ImporterAncestors = actor.Importers, actor.ImporterAncestors
 	}
 	token.SetPrefixes(GetEffectivePrefixes(specification))
 	if err := checkRights(token, actor); err != nil {
@@ -391,14 +395,22 @@ func planCreation(catalog api.Catalog, tokens []wire.Token) (update api.CatalogU
 	if revokedIDs := slices.Sorted(maps.Keys(selectRevokedIDs(catalog, ids))); len(revokedIDs) > 0 {
 		return update, adminapi.ErrRefused.WithDetail("token %s was revoked, so its secret cannot be used again", revokedIDs[0])
 	}
+	isRequestedID, isUsedID := newIDSet(ids), idSet{}
 	for token := range catalog.Tokens {
 		if _, isRequested := storedTokens[token.Hash]; isRequested {
 			storedTokens[token.Hash] = new(token)
+		}
+		if id := GetTokenID(token.Hash); isRequestedID[id] {
+			isUsedID[id] = true
 		}
 	}
 	for index, token := range tokens {
 		stored := storedTokens[token.Hash]
 		if stored == nil {
+			if isUsedID[ids[index]] || isMarkerHash(token.Hash) {
+				return update, adminapi.ErrRefused.WithDetail("the sha256 that starts with %s is reserved or has the ID of another token, expected the hash of a random secret", ids[index])
+			}
+			isUsedID[ids[index]] = true
 			update.PutTokens, storedTokens[token.Hash] = append(update.PutTokens, token), new(token)
 			continue
 		}

@@ -46,8 +46,14 @@ func (handler *Handler) serveDelegation(request *listener.Request, token wire.To
 	slot := handler.getDelegation(token).slot
 	select {
 	case slot <- struct{}{}:
+		hasResponse := false
+		defer func() {
+			if !hasResponse { // The listener recovers from a panic of serve.
+				<-slot
+			}
+		}()
 		response := serve(request, token)
-		response.OnSent = func() { <-slot }
+		response.OnSent, hasResponse = func() { <-slot }, true
 		return response
 	case <-request.Cancelled:
 	case <-time.After(delegationWaitTimeout):
