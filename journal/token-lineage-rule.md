@@ -15,6 +15,18 @@ stored tokens outside every lineage, with whatever ancestors its file claimed. E
 
 The cluster's own first token is the one token whose replacement changes its lineage. A revocation of it is conditional on its existence, which can fail once.
 
+## What an import obeys
+
+An independent test found 11 bugs in the first version. Most had one of two causes: the importer's name was mixed into the claims of a record, and an import inferred revocations from every tombstone.
+
+**An import skips a record only if its hash was revoked, or if a recorded revocation selects its claims.** The importer plays no part in that.
+
+- A revocation records what its request names, and nothing that it derives: a holder, with the caller's prefixes, or an ID, with or without descendants.
+- The importer's whole chain is in local fields. `token revoke` follows it. An offboarding lists what it reaches, because revoking every publisher of a cluster is final.
+- An ID belongs to one token: the oldest.
+
+Making the importer an issuer with its whole chain needs no field, but would have widened the loss of kept tokens. It was not built.
+
 ## Options
 
 Only the last was built.
@@ -41,6 +53,8 @@ command's own selection of stored tokens. The source did not shrink, because the
 
 - Tokens that an earlier release has imported have no local chain.
 - An export has both chains, for `backup undo` and `--revoked`. The next import replaces the local one, so that cluster no longer knows the earlier importer. Offboard before the export.
+- A revocation by holder from a token with a prefix is recorded for imports only after `cluster succeed`. It fails a batch that is being committed only if that prefix is the record's first one, or its first segment. Both are reasoned, and were not run.
+- If your own token was imported, revoking one of its claimed creators spares all that was imported through your token, also by another descendant of that creator. This is reasoned too.
 - An unrestricted token can revoke the operator's token first.
 
 ## The model test
@@ -59,3 +73,18 @@ selected secret may be valid, and no revocation may take over 3 commits. 3,000 s
 | A record shares no ID with a stored token | 858, beyond the default of 200, so it has a test of its own |
 
 The first version of the model was wrong: it expected the revocation of an importer to reach a token that someone else had imported, through a claimed creator.
+
+That model ignored importers in a revocation by holder, and required no token to survive. It now does both. `TestSuccessorHasExactlyTheExpectedTokens` also compares the whole catalog with an independent
+specification after each of 30 actions: provisional, final, repeated and forged imports, their flags, revocations by ID and by holder, prefixes and duplicate IDs. It has no concurrency.
+The first version of the rule fails 155 of its 200 seeds.
+
+| Bug that was put back | Failing seeds of 200 |
+|---|---|
+| Only the importer's own name | 3 |
+| An importer's claimed creators are dropped | 1 |
+| A revoked holder matches the importer | 20 |
+| The file's first token with an ID wins | 28 |
+| Every excluded ID is recorded | 2 |
+| `--keep-created` excludes descendants | 10 |
+| A holder's revocation has no scope | 5 |
+| A token's tombstone excludes its ID | 70 |

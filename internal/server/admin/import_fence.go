@@ -26,6 +26,15 @@ func getKeyCutoff(catalog api.Catalog) wire.Timestamp {
 	return wire.Timestamp(cutoff)
 }
 
+// planLegacyOffboarding returns the subjects of a finalization. An earlier release recorded an offboarding only as a
+// relayout, so a successor counts its last relayout before wire.SafetyFormat as one.
+func planLegacyOffboarding(catalog api.Catalog) []string {
+	if catalog.Settings.Format >= wire.SafetyFormat || len(catalog.Succession.Predecessors) == 0 || catalog.Settings.RelayoutCutoff == 0 || getKeyCutoff(catalog) != 0 {
+		return nil
+	}
+	return []string{getOffboardingSubject(catalog.Settings.RelayoutCutoff)}
+}
+
 // commitAfterImportFence is updateCatalog for the plan of a revocation. An import stores tokens that no lineage of the
 // plan covers, but obeys the recorded revocations. So a successor first commits those, and then plans again.
 func (s *Service) commitAfterImportFence(

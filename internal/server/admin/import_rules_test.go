@@ -38,6 +38,7 @@ func requireStored(t *testing.T, backend *tableBackend, token wire.Token, isExpe
 }
 
 func issueHeraldToken(t *testing.T, parent wire.Token, holder string, roles wire.Roles) wire.Token {
+	parent.Prefix = ""
 	token := issueToken(t, parent, holder, roles)
 	token.Prefix = "herald/"
 	return token
@@ -143,7 +144,29 @@ func TestKeepingARevokedCreatorKeepsNoForgedRecordWithItsID(t *testing.T) {
 		requireRevocation(t, backend, rootToken, adminapi.RevokeTokensRequest{IDs: ids, KeepsCreated: true})
 		forged.Hash[wire.TokenIDSize]++
 		importRecords(t, backend, thief, true, forged)
-		requireRevocation(t, backend, rootToken, adminapi.RevokeTokensRequest{IsOffboarding: true, ListedRoles: []string{"admin"}, KeepTokens: ids})
+		requireRevocation(t, backend, rootToken, adminapi.RevokeTokensRequest{IsOffboarding: true, Holders: []string{"thief"}, ListedRoles: []string{"admin"}, KeepTokens: ids})
 		requireStored(t, backend, forged, false)
+	})
+}
+
+func TestRelayoutOfASuccessorBeforeTheSafetyFormatCountsAsAnOffboarding(t *testing.T) {
+	for format, expected := range map[wire.Format][]string{wire.SafetyFormat - 1: {getOffboardingSubject(testTime)}, wire.SafetyFormat: nil} {
+		catalog := api.Catalog{Settings: wire.Settings{Format: format, RelayoutCutoff: testTime}, History: modelHistory{}}
+		catalog.Succession.Predecessors = []string{modelPredecessorID}
+		if subjects := planLegacyOffboarding(catalog); !slices.Equal(subjects, expected) {
+			t.Errorf("in format %d, the subjects are %v, expected %v", format, subjects, expected)
+		}
+	}
+}
+
+func TestFinalRecordOfAProvisionalTokenEndsWithItsImporter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		contractor := issueToken(t, rootToken, "contractor", wire.AllRoles)
+		importer, record := issueToken(t, contractor, "deploy-bot", wire.AllRoles), issueToken(t, predecessorRootToken, "writer", wire.RoleWrite)
+		backend := newTableBackend(rootToken, contractor, importer)
+		importRecords(t, backend, rootToken, false, record)
+		importRecords(t, backend, importer, true, record)
+		requireRevocation(t, backend, rootToken, adminapi.RevokeTokensRequest{Holders: []string{"contractor"}})
+		requireStored(t, backend, record, false)
 	})
 }
