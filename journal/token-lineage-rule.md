@@ -88,3 +88,5 @@ The first version of the rule fails 155 of its 200 seeds.
 | `--keep-created` excludes descendants | 10 |
 | A holder's revocation has no scope | 5 |
 | A token's tombstone excludes its ID | 70 |
+
+Of 3,000 seeds, 10 then failed on the new rule: a revoked token with a duplicate ID kept `--revoked` from recording that ID. The command's names are now always recorded.

@@ -170,3 +170,17 @@ func TestFinalRecordOfAProvisionalTokenEndsWithItsImporter(t *testing.T) {
 		requireStored(t, backend, record, false)
 	})
 }
+
+func TestImportRecordsARevokedIDThatAnotherTokenHadHere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		record := issueToken(t, predecessorRootToken, "bob", wire.AllRoles)
+		duplicate := issueHeraldToken(t, rootToken, "bob", wire.RoleWrite)
+		duplicate.Hash[wire.TokenIDSize]++
+		backend, request := newTableBackend(rootToken, duplicate), adminapi.RevokeTokensRequest{IDs: []string{GetTokenID(record.Hash)}, KeepsCreated: true}
+		for _, request.AcceptsUnknownNames = range []bool{false, true} {
+			requireRevocation(t, backend, rootToken, request)
+		}
+		importRecords(t, backend, rootToken, true, record)
+		requireStored(t, backend, record, false)
+	})
+}

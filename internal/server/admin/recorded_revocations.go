@@ -47,7 +47,8 @@ func getLastID(list wire.TokenIDList) string {
 }
 
 // addRevocationMarkers records each of request.IDs that the tombstones of revoked would not keep out of an import: that of
-// a token that the catalog lacks, or in a successor that of an admin token with its descendants.
+// a token that the catalog lacks, or in a successor that of an admin token with its descendants. With request.AcceptsUnknownNames
+// it records each, because the token of the file may differ from the one that has its ID here.
 func addRevocationMarkers(update *api.CatalogUpdate, catalog api.Catalog, actor wire.Token, revoked []wire.Token, request adminapi.RevokeTokensRequest) {
 	if len(request.IDs) == 0 {
 		return
@@ -65,13 +66,13 @@ func addRevocationMarkers(update *api.CatalogUpdate, catalog api.Catalog, actor 
 				isRecorded[id] = isRecorded[id] || hash[len(hash)-1] <= kind
 			case isRequested[id] && isSuccessor && !request.KeepsCreated:
 				lineages[id] = lineageID
-			case isRequested[id]:
+			case isRequested[id] && !request.AcceptsUnknownNames:
 				delete(lineages, id)
 			}
 		}
 	}
 	for token := range catalog.Tokens {
-		if id := GetTokenID(token.Hash); isRequested[id] && (!isSuccessor || request.KeepsCreated || token.Roles&wire.RoleAdmin == 0) {
+		if id := GetTokenID(token.Hash); isRequested[id] && !request.AcceptsUnknownNames && (!isSuccessor || request.KeepsCreated || token.Roles&wire.RoleAdmin == 0) {
 			delete(lineages, id)
 		}
 	}
