@@ -25,7 +25,7 @@ The Python client is unchanged: it serves publishers, and its calls share no sta
 ## The model
 
 The earlier models had no retransmissions. `tcp_model_test.go` has TCP's packets and timeouts, the harness's link, 512 apps and 5% new readers, while a tenth of the nodes are blocked.
-These are the misses in 25 s, of about 7,300 reads, as means of 2 to 4 seeds. The last column used seeds that chose nothing.
+These are the misses in 25 s, of about 7,300 reads, as means of 2 to 4 seeds. The columns have different seeds.
 
 | Trigger; share of the link that the reads need | Before | After |
 |---|---|---|
@@ -55,9 +55,22 @@ These variants had a stall of 1 s at 55%. They were measured as the design chang
 | No throttle during a slow period | 2,857, against 2,150 | At 65% it never recovered. |
 | No racers for a warm client's first hedge | No change | It helps against a stall of 400 ms at 35%, but raised p99.9 of `zones-blocked` from 895 to 965 ms. |
 
+## Real nodes
+
+Both clients ran alternately against the same 32 nodes, which had the windows for bulk traffic, on 4 cores of a busy machine. **Every run was invalid** by its generator's lag, so only large differences count.
+
+| Missed reads of the whole run | Before | After |
+|---|---|---|
+| Three times the reads for 2 s, on a link that is half full; seeds 3 to 5 | 18,111; 18,821; 25,452 | 10,147; 10,745; 11,915 |
+| A block, on a link that is 55% full; seed 3 | 41,066 | 16,704 |
+
+An earlier form of the rule, on older nodes and beside other work on the same cores, missed 26,942 reads of the first case against 25,789, in three short storms instead of one long one.
+With only the nodes' links full, it missed 22,525 in such a disturbed run, against 15,165 in a valid one. So no gain is shown for those links.
+
 ## What remains
 
 **A storm starts as easily as before.** A stall of 200 ms at 55% started one on 5 of 8 seeds before, and on 3 to 6 with each variant. A client learns of a queue one round trip after its first slow read, and its first hedge is due long before.
-That hedge alone doubles the packets: with at most two attempts and no racer, a stall of 400 ms at 55% still missed 496 reads, and with one attempt none. So a link must stay under about a third full, or a block must be passed later than it is.
+That hedge alone doubles the packets: with at most two attempts and no racer, a stall of 400 ms at 55% still missed 496 reads, and with one attempt none. Even at 35%, that stall causes misses.
 
 **Tests.** `TestReadersBehindOneLinkRecoverFromItsQueue`, `TestReadBehindAQueueSendsOneRequest`, `TestNoDialRepeatsItsSYNAfterTheEndOfItsRead`, and the last three traces, which JavaScript shares.
+`TestBriefStallOfASharedLinkCausesNoMiss` is an expected failure.

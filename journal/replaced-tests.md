@@ -448,3 +448,11 @@ It now receives the other first node's reply. It fails without the checks of the
 
 `TestPipelinedAndFragmentedRequestsAreAnsweredInOrder` failed once with nine `overloaded` responses, in a run at idle priority beside timed scenarios. A listener refuses reads that have waited too long, by design.
 Pausing the test for 1.1 s at a time reproduces it, and five runs without pauses pass. The test is unchanged.
+
+## The clients' retry budget and the zones' sockets
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestRefusedReadsMakeFewAttemptsUntilTheClientHasBeenIdle`, and its JavaScript equivalent | The first read makes 15 attempts instead of 13. The later counts are unchanged. | [It has two more free attempts.](bug-retry-budget-starves-reads.md) |
+| `TestBlockedReadWithoutRetryBudgetIsAnsweredByTheNodeThatDeclinedItsHedge` | Its client's last call had no answer. | Only such a client still has a single free retry, which the test is about. |
+| `TestZoneAtItsSocketLimitFailsFurtherDials` | Deleted | [The limit is gone.](zone-loss.md#without-the-limit-on-sockets) |

@@ -63,3 +63,18 @@ That limit and the separate process came together, so **the run does not show th
 
 `insider-15-percent` needed no change. Its groups of 41 cost 12.6 datagrams a read before the attack, against 9.8 with 27 members: 1.8 more for barriers, and 0.5 for Raft.
 [Its earlier 13.5% of misses](distance.md#256-real-nodes) came with 15% of steal and began before the attack, so that machine was saturated.
+
+## Without the limit on sockets
+
+The harness no longer limits a returning zone's clients. Most of their backlog was the client's own: a dial went on for 3 s after its read had ended, and every connection that opened carried a request.
+The Go client now [does neither](bug-clients-fill-shared-link.md). The nodes' work at a return is unchanged.
+
+| `zone-loss` without the limit | SYNs a second at the three returns | Missed reads elsewhere | Slowest write | Generator lag |
+|---|---|---|---|---|
+| 32 nodes, the earlier client and nodes, beside other work on its cores | 3,535; 2,048; 2,863 | 106 of 105,317 | 3.3 s | 158 ms |
+| 32 nodes | 1,469; 1,817; 1,610 | 0 of 105,381 | 3.2 s | 59 ms |
+| 256 nodes on an idle machine with 32 cores, seed 32 | | 0 of 844,144 | 3.5 s | 158 ms |
+| The same, seed 34 | | 0 of 843,268 | 3.2 s | 84 ms |
+
+Each of these runs is invalid by its lag. At 256 nodes, a return raised the worst p99 of 5 s to between 0.8 and 1.5 s.
+**The generator's 20,000 descriptors still bound the burst.** On seed 34, 11 to 66 dials for 1,000 reads of the other zones failed for lack of one at the returns, and some of the returning zone's must have failed too.

@@ -1,11 +1,30 @@
 package hedging
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
-// Each case is measured for 5 s from settlingDuration on, while a tenth of the nodes are blocked.
+// newSharedLinkModel completes m with apps that read every 1.75 s, while a tenth of the nodes are blocked.
+func newSharedLinkModel(m model) model {
+	m.nodeCount, m.clientCount, m.readRate, m.coldShare = 32, 512, 293, 0.05
+	m.medianLatency, m.roundTrip, m.unresponsiveShare = 45*millisecond, 2*millisecond, 0.1
+	return m
+}
+
+func TestBriefStallOfASharedLinkCausesNoMiss(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if result := newSharedLinkModel(model{linkUtilization: 0.55, linkStall: 400 * millisecond}).measureReads(0); result.missCount > 0 {
+		violation = fmt.Errorf("%d of %d reads missed", result.missCount, result.readCount)
+	}
+	knownbug.ExpectFailure(t, "bug-clients-fill-shared-link", violation)
+}
+
+// Each case is measured for 5 s from settlingDuration on.
 func TestReadersBehindOneLinkRecoverFromItsQueue(t *testing.T) {
 	for name, link := range map[string]model{
 		"stall":          {linkUtilization: 0.45, linkStall: time.Second, settlingDuration: 12 * time.Second},
@@ -15,10 +34,8 @@ func TestReadersBehindOneLinkRecoverFromItsQueue(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			link.nodeCount, link.clientCount, link.readRate, link.coldShare = 32, 512, 293, 0.05
-			link.medianLatency, link.roundTrip, link.unresponsiveShare = 45*millisecond, 2*millisecond, 0.1
 			for seed := range *seedCount {
-				if result := link.measureReads(seed); (limits{missShare: 0.02}).isExceededBy(result) {
+				if result := newSharedLinkModel(link).measureReads(seed); (limits{missShare: 0.02}).isExceededBy(result) {
 					t.Errorf("seed %d: %d of %d reads missed", seed, result.missCount, result.readCount)
 				}
 			}
