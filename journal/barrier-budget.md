@@ -46,7 +46,7 @@ On three further seeds, before and after:
 | 950 | 10,687; 10,339; 9,505 | 8,894; 7,871; 8,170 |
 | 1,500, for one shard of 256 nodes with writes | 6,050; 14,347; 2,998 | 3,355; 8,905; 6,262 |
 
-So a small cluster needs about 15% less of its links. In the storms that remain, the clients' packets are the larger part. One valid run of the real storm without writes missed no read, at about 4.8 datagrams a read.
+So a small cluster needs about 15% less of its links. In the storms that remain, the clients' packets are the larger part. Three valid runs of the real storm without writes, and one with them, missed no read, at medians of 109 to 123 ms. They also had the other changes against the storm.
 
 ## The rule
 
@@ -89,7 +89,7 @@ The short epoch adds rotations and cold caches, so the packets are above those o
 
 - 256 nodes with short round trips send 0.25 to 0.5 more datagrams a read. `maxSlotRequestCount` is that trade: 64 would give the earlier count and median (calculated).
 - A small cluster on a slow network reads more slowly. On 32 nodes with paused links and an ample rate, the median is 70 to 80 ms instead of 18 in variants near the chosen one. With a round trip under 0.8 ms it stays as it was (calculated).
-- With the round trips of the full size, the model of 4,096 nodes keeps three barriers a slot. So this shortens no wait there.
+- With the round trips of the full size, the model of 4,096 nodes has a median of 45 ms instead of 43, and 1.44 barrier datagrams instead of 1.46. So this gains nothing there.
 
 ## Safety
 
