@@ -97,5 +97,13 @@ Putting values in the log removes one replicated stage, but writes them twice, a
 
 ### Compared with `c3d337a` again
 
-On 4 shared cores, with `GOMAXPROCS=2` for both, 5,000 keys and one run each, format 8 had 2,740 writes a CPU-second and `c3d337a` 2,674. So the code is about as expensive, and the deficit on 32 cores probably comes from the 10 processors of a node.
-The profiles differ in small parts: stack growth has 1.9% instead of 0.3, the verified decoding of a command 2.5% instead of 1.6, and the change feed 1.1%. Sending datagrams has fallen from 9.2 to 6.3%. No change was made.
+`7eae9047` ran alternately with `c3d337a` on an idle 32-core machine, each with its own generator, 10,000 keys and 4 s of measurement. Every history was linearizable.
+
+| | `c3d337a` | `7eae9047` | Ratio of the medians |
+|---|---|---|---|
+| Writes a CPU-second, `GOMAXPROCS=2` | 3,338; 3,499; 3,950 | 3,541; 3,687; 3,709 | 1.05, within the spread |
+| Writes a CPU-second, default processors | 3,733; 3,445; 3,778 | 3,016; 3,046; 3,251 | **0.82** |
+| Writes/s, default processors | 17,034; 15,598; 17,560 | 19,696; 20,041; 21,260 | 1.18 |
+
+So the code is no dearer. The deficit comes with the 10 processors that a node takes by default, where `c3d337a` took 2, and which raise its reads and writes a second.
+On 4 shared cores, the profiles differ in small parts: stack growth has 1.9% instead of 0.3, the verified decoding of a command 2.5% instead of 1.6, and the change feed 1.1%. Sending datagrams has fallen from 9.2 to 6.3%. No change was made.

@@ -73,6 +73,15 @@ Storing a refused value by reference missed 16,387 reads against 12,375 for a re
 | Format 8, four times the writes | 3; 5,444; 0; 1,293 | 63% |
 | Format 7, four times the writes | 2,676; 1,967; 2,620; 2,004 | 39% |
 
+**Real processes,** with the 32 nodes of the storm's reproduction, on 4 cores of a busy machine:
+
+| Program | Missed reads of about 40,000 under A1 |
+|---|---|
+| Before, without the windows | 16,935, invalid |
+| The timing rules; also forwarding | 5,833; 5,574, both invalid |
+| Everything, with the windows, on two seeds | 0; 0, both valid, with a median write of 136 ms |
+| The same with six times the writes, in formats 8 and 7 | Neither run reached its attack. All links were full from about 30 s on, and the harness gave up on the rotation phase after 70 s. |
+
 ## Costs
 
 - A forwarded append takes one more hop. If a forwarder stops, its subtree waits for the leader's timeout, which is at least 75 ms. Members at other sites get their own copies.
@@ -85,3 +94,4 @@ Storing a refused value by reference missed 16,387 reads against 12,375 for a re
 - At the normal rate, nearly every remaining miss falls in the first 10 s after the hosts slow down, most before the block. That also happens without writes, in 3 of 8 seeds.
 - At four times the rate, the limit leaves the leader's link 90 to 100% full, so an election or a rotation can still start a storm. The refused attempts alone take about 15% of that link.
 - An attempt still has up to three proposers: two relays and its coordinator.
+- With six times the writes, real nodes still collapse. The busiest link then has only 1.1 to 1.2 times the mean, so the cause is no single leader. It was not traced.
