@@ -77,3 +77,28 @@ These are the misses of `TestMeasureSlowHosts` on 64 nodes with pauses of 14%. I
 | 1,700, block, 2 | 13,909 | 4,074 | 5,672 |
 
 With all changes, beside the old version at 4,000 reads a second, the local goodput was 1,076, 1,799, 2,119 and 2,320, against 492, 33, 2 and 2,252.
+
+**Not kept: a limit that falls only with the answers of 3 s.** A brief queue postpones all answers, which lowers the limit just when more reads are in progress. With the greater of the two rates, a flood in the simulator
+at 1,900 packets a second had no miss on 4 of 14 seeds instead of 1, and 27,586 misses in all instead of 32,228. It was not run on real nodes.
+
+## Result
+
+`overload.yaml` ran unchanged on 30 cores. The host took much time from the first two runs.
+
+| Seed | Steal; lag | Capacity | A9 | Ten times: worst 2 s; delivered | A7 |
+|---|---|---|---|---|---|
+| 31, invalid | 9.9%; 1,975 ms | 5,272 | **40%** | 4%; 5.9 times | 7 s |
+| 33, invalid | 7.7%; 1,455 ms | 7,514 | **22%** | 2%; 6.0 times | 8 s |
+| 35 | 1.5%; 8 ms | 2,616 | 136% | 27%; 9.1 times | 5 s |
+
+No surge had a miss. `flood` passed on 32 nodes. `flood-handshakes` missed no read there, and was invalid with a lag of 63 ms. `overload-handshakes` did not finish on that host.
+Two local pairs with a handshake for each read, at 1,000 reads a second, had a goodput of 244 and 420, against 126 and 461 before. One of the new runs missed 13 reads in the surge before that burst.
+
+## What stands in the way
+
+**A9 is not established at a high capacity, and neither is a quarter of the capacity at ten times.**
+
+- In the first half second, before any report can exist, about half of the reads get an early hedge, and most attempts open a connection. At 14,000 reads a second on one core, the bound in which every refusal reports still had only 637 reads a second.
+- Afterwards the profile is flat: 22% for the HTTP exchanges, 13% for connections, 18% for datagrams, 18% for the protocol and 8% for `sysmon`. No single change is left that could give a factor.
+- The search for the capacity ends where a step of the rate first tips the cluster, which was between 1,842 and 7,514 reads a second. The goodput in an overload does not follow it.
+- 20,000 descriptors still keep one generator from delivering ten times the capacity.

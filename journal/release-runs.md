@@ -203,3 +203,19 @@ One more start of `power-loss` is not listed: the script that cut the power fail
 | `tls-connections` | 64 | 120 s | 102 | passed | 0 of 584,918 | 18.8 ms | 1,286 ms | 1.85 | 12 ms | 0.6% | 77% |
 | `upgrade-kills` | 32 | 771 s | 101 | **failed A1, A4, reads**, invalid | 442,521 of 976,093 | 876.5 ms | 4,751 ms | 1.83 | 2,398 ms | 1.7% | 75% |
 | `upgrade` | 32 | 376 s | 101 | passed | 0 of 504,081 | 12.4 ms | 848 ms | 1.52 | 8 ms | 0.5% | 89% |
+
+### The files' key counts again
+
+These ran on 32 nodes with seed 101, and counted the relocations by their cause. All three were valid, and missed no read.
+
+| Scenario, 20,000 keys | A7 | A8 | Relocations in 5 s: before; after the attack |
+|---|---|---|---|
+| `moving` | 8.3 s | | 24 to 27; 24 to 33 |
+| `block-peers` | **10.9 s** | | 24 to 30; 29 to 31 |
+| `flooded-leader` | 0.5 s | 1.37 | 24 to 30; 27 to 31 |
+
+The rate of 1.8 times did not recur: no page came near its period, so none was relocated beyond the rate limit. The rate does rise from 15 to 20 after the preload to about 30, because the relocation of often-read pages starts after an epoch.
+By the code, a backlog is relocated at one page a second for each shard, or at the normal rate if that is greater. Either may explain the earlier figure, and the pacing is unchanged.
+
+`block-peers` failed for three slow seconds, from 9 s after the attack. Requests then waited up to 15 ms for their processor instead of under 1, at a normal rate of relocations and peer requests, on a machine that was 83% busy.
+That suggests other work on the machine. A repetition on seed 102 was starved by its host, and says nothing.
