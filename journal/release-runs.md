@@ -219,3 +219,6 @@ By the code, a backlog is relocated at one page a second for each shard, or at t
 
 `block-peers` failed for three slow seconds, from 9 s after the attack. Requests then waited up to 15 ms for their processor instead of under 1, at a normal rate of relocations and peer requests, on a machine that was 83% busy.
 That suggests other work on the machine. A repetition on seed 102 was starved by its host, and says nothing.
+
+`flood-watches.yaml` sweeps every key again. With 25,000 keys, which is the file's count for each node, one valid run on seed 103 passed, with an A8 of 1.36. It has not run on 128 nodes.
+With all 100,000 keys on 32 nodes, the sweep is 1.5 times the other reads, and A8 counts it: an invalid run had 2.01, and missed 5,241 reads. One with 25,000 keys on a starved host had 2.03.

@@ -5,8 +5,6 @@ duration: 60s
 
 keys:
   count: 100000
-  # A8 counts the sweep as the flood's. This one adds 5% to the reads, as in the other floods. Every key would add 35%.
-  sweep_count: 15000
 
 workload:
   reads_per_node: 36.72
