@@ -141,7 +141,8 @@ func TestRunWithALateGeneratorIsStoppedAndStillChecked(t *testing.T) {
 		return err
 	}))
 	requireSuccess(t, generator.command.Process.Signal(syscall.SIGSTOP))
-	time.Sleep(2 * time.Second)
+	// A pause of 2 s would make reads miss, and a run with 1% of misses fails instead.
+	time.Sleep(1200 * time.Millisecond)
 	requireSuccess(t, generator.command.Process.Signal(syscall.SIGCONT))
 	result := waitForReport(t, machines, exitNotPassed, "the generator of machine 2 has sent")
 	if result.Status != report.StatusInvalid || result.Timeline.SecondCount > 60 || result.History.LinearizableKeyCount == 0 {

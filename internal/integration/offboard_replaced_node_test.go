@@ -46,7 +46,7 @@ func offboardDuringReplacement(t *testing.T, heldPath string) {
 	requireNoError(t, os.Rename(nodePath, oldPath))
 	requireNoError(t, os.Symlink(sparePath, nodePath))
 	clusterFile := c.getNodePath(1, "cluster.yaml")
-	replace := c.startCommand(c.token, "node replace 1 --roster", roster, "--output", clusterFile)
+	replace := c.startCommand(c.token, "node replace 1 --accept-old-keys --roster", roster, "--output", clusterFile)
 	waitUntil(t, "the cluster file exists", func() bool {
 		_, err := os.Stat(clusterFile)
 		return err == nil || replace.hasExited()
