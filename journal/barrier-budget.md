@@ -53,7 +53,8 @@ So a small cluster needs about 15% less of its links. In the storms that remain,
 A slot has one barrier for each 24 readers, and at most 128 requests. A whole number of intervals ends just after the slot. These limits apply:
 
 - The interval is at least 5 round trips, up to 33 ms. So a large cluster spends the extra barriers only while its round trips are short.
-- It is at most half a round trip for each independent reader, so a few sequential clients do not wait for nothing. With a whole round trip, the median at a distant site exceeded its limit on 2 of 4 seeds, while members had yet to measure their peers.
+- It is at most a third of a round trip for each independent reader, so a few sequential clients do not wait for nothing. With a whole round trip, the median at a distant site exceeded its limit on 2 of 4 seeds, while members had yet to measure their peers.
+  The figures here are for half a round trip, with which 0.9% of the reads of `TestRollingRestartCostsNoTimeout` took over 20 ms. With a third, 0.08% do.
 - A relay's batch counts twice. Otherwise the interval exceeded that of the batches, and cached ranges answered 57% of a hot shard's reads instead of 86%.
 - A member's first slot extrapolates its rate. Without that, it took the interval of a slot with few readers, and the p99 of the model of 4,096 nodes was 115 ms instead of 93.
 

@@ -18,7 +18,7 @@ All figures are simulated, on one seed. The leader's bytes are from the test bel
 
 The member needs no barrier. A stale record matches no current version, so its copies become garbage, as they do when a write overtakes an offload. The member draws the ID, so a duplicated request leaks no copies.
 
-With one shard taking nine tenths of the load on 256 nodes, six seeds had a p99.9 of reads of 363 to 438 ms, against 446 to 692 ms. The later runs also have [the pacing of bulk messages](../internal/protocol/rpc/bulk_queue.go), so that is not this change's gain alone.
+With one shard taking nine tenths of the load on 256 nodes, six seeds had a p99.9 of reads of 363 to 438 ms, against 446 to 692 ms. The later runs also have [the pacing of bulk messages](bulk-window.md), so that is not this change's gain alone.
 
 **Cost.** An offload takes a probe and a request more. If its member fails, the next one starts up to 8 s later. The total bytes are unchanged, so [A6](bug-maintenance-exceeds-limit.md) gains nothing.
 

@@ -99,7 +99,7 @@ func (l slotLoad) getSharingInterval() time.Duration {
 	roundTrip := max(l.roundTrip, minPacingRoundTrip)
 	interval := max(groupclient.SlotDuration/time.Duration(max(1, barrierCount)), min(roundTripsPerInterval*roundTrip, maxSlowBarrierInterval))
 	// A few clients that each wait for their previous read gain nothing from a long interval, and cannot overload a network.
-	interval = min(interval, time.Duration(l.independentCount)*roundTrip/2)
+	interval = min(interval, time.Duration(l.independentCount)*roundTrip/3)
 	// A whole number of intervals ends just after the slot, so that its last readers need no further barrier.
 	return (groupclient.SlotDuration + min(roundTrip+slotEndMargin, maxSlotEndDelay)) / ((groupclient.SlotDuration + interval/2) / interval)
 }

@@ -13,10 +13,10 @@ func TestSharingIntervalKeepsTheBudgetOfASlot(t *testing.T) {
 		load          slotLoad
 		expectedCount int
 	}{
-		"one sequential client":         {slotLoad{14, 14, 16, fast}, 18},
-		"32 nodes on a fast network":    {slotLoad{28, 28, 10, fast}, 9},
+		"one sequential client":         {slotLoad{14, 14, 16, fast}, 27},
+		"32 nodes on a fast network":    {slotLoad{28, 28, 10, fast}, 13},
 		"32 nodes on a slow network":    {slotLoad{28, 28, 10, slow}, 1},
-		"32 nodes that shed reads":      {slotLoad{12, 12, 10, slow}, 2},
+		"32 nodes that shed reads":      {slotLoad{12, 12, 10, slow}, 3},
 		"256 nodes":                     {slotLoad{200, 200, 16, fast}, 8},
 		"256 nodes with more spares":    {slotLoad{200, 200, 22, fast}, 5},
 		"256 nodes on a slow network":   {slotLoad{200, 200, 16, slow}, 3},

@@ -2,6 +2,7 @@ package tstore
 
 import (
 	"slices"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
@@ -96,23 +97,35 @@ func (s *Store) describePlacements(status *wire.ShardStatus, descriptor *wire.De
 	}
 }
 
-// findActiveMembers passes done the members that answer a barrier request within a few round trips, and do not lag.
+// findActiveMembers passes done the members that answer a barrier request within a few round trips, and do not lag. While a
+// quarter is missing, which status reports as degraded, it waits stallAllowance longer, because the machines may have stalled.
 func (g *group) findActiveMembers(done func([]wire.NodeID)) {
+	const stallAllowance = 400 * time.Millisecond
 	var active []wire.NodeID
 	// A first contact takes two round trips.
 	delay, distance := 3*g.endpoint.RoundTrip.Excess.GetTimeout(), g.endpoint.RoundTrip.GetMaxDistance(g.nodes)
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: delay, Deadline: g.endpoint.Clock.Now() + 2*delay + 3*distance}
+	earlyDeadline := g.endpoint.Clock.Now() + 2*delay + 3*distance
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: delay, Deadline: earlyDeadline + stallAllowance}
 	race.OnTimeout = func() { done(slices.Sorted(slices.Values(active))) }
+	finishIfComplete := func() bool {
+		isComplete := len(active) == len(g.nodes) || g.endpoint.Clock.Now() >= earlyDeadline && 4*len(active) > 3*len(g.nodes)
+		if isComplete {
+			race.Finish()
+			race.OnTimeout()
+		}
+		return isComplete
+	}
 	race.RunRound = func(int) {
+		if finishIfComplete() {
+			return
+		}
 		for _, node := range excludeNodes(g.nodes, active...) {
 			race.Call(node, &wire.BarrierRequest{Group: g.address, Applied: g.machine.getCheckpoint()}, func(body wire.Value) {
 				reply, isReply := body.(*wire.BarrierReply)
 				isActive := isReply && !g.divergence.detectDivergence(reply.Applied) && g.machine.isCaughtUp(reply)
 				if isActive && !slices.Contains(active, node) {
-					if active = append(active, node); len(active) == len(g.nodes) {
-						race.Finish()
-						race.OnTimeout()
-					}
+					active = append(active, node)
+					finishIfComplete()
 				}
 			})
 		}

@@ -1,0 +1,1 @@
+# Busy links: the runs of all changes together
