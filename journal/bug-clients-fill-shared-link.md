@@ -55,6 +55,8 @@ These variants had a stall of 1 s at 55%. They were measured as the design chang
 | No throttle during a slow period | 2,857, against 2,150 | At 65% it never recovered. |
 | No racers for a warm client's first hedge | No change | It helps against a stall of 400 ms at 35%, but raised p99.9 of `zones-blocked` from 895 to 965 ms. |
 
+`TestPolicyMatrix` passes 389 of 392 runs on 8 seeds, against 387 before. `refusing-45` no longer fails on 3 of them, but `slow-link-recovery` misses 3 reads on one. `outage` and `outage-browser` fail on one seed with either client.
+
 ## Real nodes
 
 Both clients ran alternately against the same 32 nodes, which had the windows for bulk traffic, on 4 cores of a busy machine. **Every run was invalid** by its generator's lag, so only large differences count.
