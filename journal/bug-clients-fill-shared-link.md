@@ -66,6 +66,8 @@ Both clients ran alternately against the same 32 nodes, which had the windows fo
 | Three times the reads for 2 s, on a link that is half full; seeds 3 to 5 | 18,111; 18,821; 25,452 | 10,147; 10,745; 11,915 |
 | A block, on a link that is 55% full; seed 3 | 41,066 | 16,704 |
 
+Later, with further changes of the nodes and on a quieter machine, two valid runs of the second case missed no read that A1 covers. The earlier client was not run then.
+
 An earlier form of the rule, on older nodes and beside other work on the same cores, missed 26,942 reads of the first case against 25,789, in three short storms instead of one long one.
 With only the nodes' links full, it missed 22,525 in such a disturbed run, against 15,165 in a valid one. So no gain is shown for those links.
 

@@ -78,3 +78,6 @@ The Go client now [does neither](bug-clients-fill-shared-link.md). The nodes' wo
 
 Each of these runs is invalid by its lag. At 256 nodes, a return raised the worst p99 of 5 s to between 0.8 and 1.5 s.
 **The generator's 20,000 descriptors still bound the burst.** On seed 34, 11 to 66 dials for 1,000 reads of the other zones failed for lack of one at the returns, and some of the returning zone's must have failed too.
+
+**A failed attempt at a valid run.** The late steps looked like garbage collections, so one variant of the generator collected only before each isolation. On seed 36, its lag was 245 ms, and **1,704 of 844,307 reads missed**, most of them silent.
+Whether its page faults or a return caused that was not traced. The variant was dropped. So no valid run has passed at 256 nodes yet.
