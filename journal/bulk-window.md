@@ -32,7 +32,7 @@ Every message of a write or of maintenance from 512 bytes on passes a window in 
 That needs no estimate of the link's rate, no new message and no format, so it works beside nodes of the previous release.
 
 - A window has 64 datagrams. It doubles while pings wait for under 10 ms and a backlog remains, and halves otherwise.
-- While nearly all round trips are delayed, a pause follows each window, in proportion to the square of that delay.
+- While nearly all round trips are delayed, a pause follows each window of maintenance, in proportion to the square of that delay. Writes have a window of their own, which only limits the queue that it adds.
 - A race neither hedges nor suspects its peer while its request waits. Maintenance's deadline moves by the wait, and a write's does not.
 - Replies precede requests, because their callers cannot see the wait.
 
@@ -60,6 +60,8 @@ The last four invalid runs had stalls of the whole machine, of 105 to 609 ms. [T
 - **A pause after every slow ping starved the writes.** On hosts that pause, nearly half of the pings are slow without any queue. Only the lower quartile of the round trips shows a queue.
 - **Appends must not wait.** `TestWritesRecoverWithinTenSecondsAfterAnOverload` saturates the processors. Delayed appends made the proposers repeat their writes, which kept the queue that delayed the appends.
   Of 5,000 writes after the overload, 675 succeeded, 892 without a pause, 2,666 to 4,092 with a window of at least 256, and all without a window. Work that was admitted must finish, and only its admission can yield.
+- **Nor may the copies of a write wait for a delay that they do not cause.** An independent test of the protocol raised the round trip to 120 to 160 ms, and 47 of 60 PUTs of 60 KB timed out in the pauses.
+  Their window now has no pause, and compares each ping with the one after its smallest size. All 76 PUTs then succeeded. A comparison with the lower quartile of all round trips let the window's own queue grow to 131 ms.
 - **A pause of up to 1 s** let nodes with a lasting delay of 100 ms settle only 97 values in 40 s. With 500 ms they settle 221.
 - **The window does not replace the spreading of a large cluster's puts.** On a fast link it grows until the queue has 10 ms, and a node then sent 821 puts in 10 ms, against at most 150.
 - **Neither a shorter barrier interval in a congestion nor the removal of the read limit** changed the simulator's misses, once pages yielded.

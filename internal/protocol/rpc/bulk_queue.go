@@ -34,9 +34,9 @@ type bulkQueue struct {
 	byteCount int
 }
 
-func newBulkQueue(e *Endpoint, tolerance time.Duration) *bulkQueue {
+func newBulkQueue(e *Endpoint, isDeferrable bool) *bulkQueue {
 	q := &bulkQueue{endpoint: e}
-	q.window = bulkWindow{endpoint: e, tolerance: tolerance, hasBacklog: q.hasBacklog, onOpen: q.drainMessages}
+	q.window = bulkWindow{endpoint: e, isDeferrable: isDeferrable, hasBacklog: q.hasBacklog, onOpen: q.drainMessages}
 	return q
 }
 

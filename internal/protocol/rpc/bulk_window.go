@@ -16,8 +16,8 @@ const (
 	bulkPingCount = 2
 	// A window that lasts for bulkWindowLifetime cannot have built a queue, so it is renewed without a ping.
 	bulkWindowLifetime = 200 * time.Millisecond
-	// Maintenance yields to a shorter queue than writes do.
-	writeQueueTolerance, maintenanceQueueTolerance = 40 * time.Millisecond, 4 * time.Millisecond
+	// At a standing delay of bulkPauseScale, the pause between two windows equals that delay.
+	bulkPauseScale = 4 * time.Millisecond
 	// maxBulkPause keeps groups rotating on nodes that stay slow for another reason.
 	maxBulkPause = 500 * time.Millisecond
 )
@@ -28,9 +28,10 @@ const (
 // have left, and only that opens the next window. The link thus holds about one window, whatever its rate.
 type bulkWindow struct {
 	endpoint *Endpoint
-	// tolerance is the standing queue delay at which the pause between two windows equals that delay.
-	tolerance  time.Duration
-	hasBacklog func() bool
+	// isDeferrable makes the window yield to a standing delay too. Otherwise it only adds no queue to that, because the
+	// delay may have another cause, and a write that was admitted must meet its deadline.
+	isDeferrable bool
+	hasBacklog   func() bool
 	// onOpen runs at the end of each wait.
 	onOpen func()
 
@@ -39,6 +40,8 @@ type bulkWindow struct {
 	freeCount int
 	openedAt  time.Duration
 	isWaiting bool
+	// baseDelay, unless isDeferrable, is the least delay of a ping since the window last had its minimum size.
+	baseDelay time.Duration
 }
 
 func (w *bulkWindow) isOpen() bool {
@@ -53,12 +56,14 @@ func (w *bulkWindow) resetSize(size int) {
 	w.freeCount, w.openedAt, w.isWaiting = w.size, w.endpoint.Clock.Now(), false
 }
 
-// getPause grows with the square of the delay that nearly all round trips have. Many nodes share a link, and one window
-// of each in every round trip would keep it full.
+// getPause grows with the square of the standing delay, which nearly all round trips have. Many nodes share a link, and one
+// window of each in every round trip would keep it full.
 func (w *bulkWindow) getPause() time.Duration {
-	e := w.endpoint
-	delay := min(max(0, e.RoundTrip.commonDelay.roundTrip-e.getUncongestedExcess()), maxBulkPause)
-	return min(time.Duration(float64(delay)*float64(delay)/float64(w.tolerance)), maxBulkPause)
+	if !w.isDeferrable {
+		return 0
+	}
+	delay := float64(max(0, w.endpoint.RoundTrip.commonDelay.roundTrip-w.endpoint.getUncongestedExcess()))
+	return time.Duration(min(delay*delay/float64(bulkPauseScale), float64(maxBulkPause)))
 }
 
 // chargeDatagrams must follow their Send, so that the pings do too.
@@ -87,7 +92,12 @@ func (w *bulkWindow) recordRoundTrip(peer wire.NodeID, roundTrip time.Duration) 
 	if peer != e.Self {
 		e.observeRoundTrip(peer, roundTrip)
 	}
-	if roundTrip-e.RoundTrip.GetDistance(peer)-e.getUncongestedExcess() > MaxBulkQueueDelay {
+	delay := max(0, roundTrip-e.RoundTrip.GetDistance(peer)-e.getUncongestedExcess())
+	if !w.isDeferrable && (size == minBulkWindowSize || delay < w.baseDelay) {
+		w.baseDelay = delay
+	}
+	// The quarter allows for the jitter of baseDelay.
+	if delay > w.baseDelay+max(w.baseDelay/4, MaxBulkQueueDelay) {
 		size /= 2
 	} else if w.hasBacklog() {
 		size *= 2

@@ -67,15 +67,16 @@ func (n *bulkNetwork) measureRoundTrip() time.Duration {
 
 func TestBurstOfBulkMessagesLeavesAShortQueueAndArrivesWhole(t *testing.T) {
 	const packetRate, messageCount = 4000, 100
-	for _, class := range []wire.Class{wire.ClassWrite, wire.ClassMaintenance} {
+	// The window of writes keeps trying twice its minimum size.
+	for class, limit := range map[wire.Class]time.Duration{wire.ClassWrite: 75 * time.Millisecond, wire.ClassMaintenance: 50 * time.Millisecond} {
 		n := newBulkNetwork(t, packetRate)
 		startedAt, maxRoundTrip := n.Now(), time.Duration(0)
 		for n.sendBurst(class, messageCount); n.Now() < startedAt+3*time.Second; {
 			maxRoundTrip = max(maxRoundTrip, n.measureRoundTrip())
 		}
 		// The burst occupies the link for 500 ms.
-		if maxRoundTrip > 50*time.Millisecond || len(n.sent) != messageCount {
-			t.Errorf("class %d: a round trip took %v and %d messages left, expected at most 50ms and %d", class, maxRoundTrip, len(n.sent), messageCount)
+		if maxRoundTrip > limit || len(n.sent) != messageCount {
+			t.Errorf("class %d: a round trip took %v and %d messages left, expected at most %v and %d", class, maxRoundTrip, len(n.sent), limit, messageCount)
 		}
 	}
 }
@@ -88,6 +89,18 @@ func TestBulkWindowGrowsOnAFastLink(t *testing.T) {
 	n.sendBurst(wire.ClassMaintenance, messageCount)
 	if n.RunFor(30 * time.Millisecond); len(n.sent) != messageCount {
 		t.Errorf("%d messages left in 15 round trips, expected %d", len(n.sent), messageCount)
+	}
+}
+
+func TestOnlyMaintenanceYieldsToALongerRoute(t *testing.T) {
+	const messageCount = 120
+	for class, expectsAll := range map[wire.Class]bool{wire.ClassWrite: true, wire.ClassMaintenance: false} {
+		n := newBulkNetwork(t, 1e6)
+		n.Network.Conditions.Latency = simenv.Latency{Min: 60 * time.Millisecond, Max: 80 * time.Millisecond}
+		n.sendBurst(class, messageCount)
+		if n.RunFor(2 * time.Second); (len(n.sent) == messageCount) != expectsAll {
+			t.Errorf("class %d: %d of %d messages left in 2 s, and expectsAll is %t", class, len(n.sent), messageCount, expectsAll)
+		}
 	}
 }
 

@@ -81,7 +81,7 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 		MinReportedWait: minLongWait,
 	}
 	e.deferredSync.Disk, e.Disk = environment.Disk, &e.deferredSync
-	e.writeQueue, e.maintenanceQueue = newBulkQueue(e, writeQueueTolerance), newBulkQueue(e, maintenanceQueueTolerance)
+	e.writeQueue, e.maintenanceQueue = newBulkQueue(e, false), newBulkQueue(e, true)
 	Handle(e, e.handleWaitNotice)
 	Handle(e, e.handleStopNotice)
 	Handle(e, func(caller Caller, request *wire.PingRequest) {
