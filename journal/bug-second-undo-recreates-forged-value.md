@@ -6,7 +6,7 @@ Fixed. An independent test of undos showed that [the earlier fix](bug-job-withou
 
 **Cause.** Nothing told the second undo that the first token's change was forged.
 
-**Fix.** An undo that skips keys records its tokens and its `--since` in the archive, as empty files. A later undo reads from the earliest of those times, and reports a key whose earlier state is such a change as `later_write`, with exit code 2.
+**Fix.** An undo that skips keys records its tokens and its `--since` in the archive, as empty files ([since replaced by hashes](bug-undo-record-needs-old-files.md)). A later undo reads from the earliest of those times, and reports a key whose earlier state is such a change as `later_write`, with exit code 2.
 
 **Rejected by reasoning.** Doubting every value of a revoked token would give exit code 2 after any honest rotation, and would miss a value that a base has. A record in the cluster expires after 72 hours.
 

@@ -4,10 +4,13 @@ import (
 	"crypto/rand"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/jorvik-press/shiftkv/client"
 )
 
 // identityCase is the first of two commands.
@@ -15,6 +18,8 @@ type identityCase struct {
 	*jobCluster
 	// arguments has the path of the input at index 0, and ends with the name of the job.
 	command, arguments []string
+	// otherToken has no prefix, and prefixAdministrator has "a/". Each is a flag.
+	otherToken, prefixAdministrator string
 }
 
 // identityCommands read a file. Each job stores "a/key" and "a/later".
@@ -34,29 +39,72 @@ var repetitionKinds = map[string]struct {
 	value        string
 	isNewJob     bool
 	decidingFlag string
+	// commandNames, unless nil, selects among identityCommands.
+	commandNames []string
+	// afterCompletion, unless nil, follows the first command, which is then not killed.
+	afterCompletion func(c identityCase)
 }{
 	"same file": {value: "wrong", getArguments: func(c identityCase) []string { return c.arguments }},
 	"copy": {value: "wrong", decidingFlag: "--same-input", getArguments: func(c identityCase) []string {
 		return c.replaceInput("copy")
 	}},
 	"same file after a killed copy": {value: "wrong", decidingFlag: "--same-input", getArguments: func(c identityCase) []string {
-		// The third request starts a run.
-		c.runUntilRequest(3, nil, slices.Concat(c.command, c.replaceInput("copy")))
+		c.killAfterRunStart(slices.Concat(c.command, c.replaceInput("copy")))
 		return c.arguments
 	}},
 	"correction": {value: "right", isNewJob: true, decidingFlag: "--job", getArguments: func(c identityCase) []string {
 		return c.replaceInput("right")
 	}},
 	"correction after a killed repetition": {value: "right", isNewJob: true, decidingFlag: "--job", getArguments: func(c identityCase) []string {
-		c.runUntilRequest(3, nil, slices.Concat(c.command, c.arguments))
+		c.killAfterRunStart(slices.Concat(c.command, c.arguments))
 		return c.replaceInput("right")
 	}},
 	"another token": {value: "wrong", decidingFlag: "--job", getArguments: func(c identityCase) []string {
-		return slices.Concat(c.arguments, []string{c.createArchivedToken("other", "--role", "admin,write").fileFlag})
+		return slices.Concat(c.arguments, []string{c.otherToken})
+	}},
+	"same file after a killed attempt of another token": {value: "wrong", commandNames: []string{"import"}, getArguments: func(c identityCase) []string {
+		// Without an earlier start, the job would be the other token's.
+		if len(c.listOpenImports()) > 0 {
+			c.killAfterRunStart(slices.Concat(c.command, c.arguments, []string{c.otherToken}))
+		}
+		return c.arguments
+	}},
+	"same file after the abort of an empty run": {value: "wrong", commandNames: []string{"import"}, getArguments: func(c identityCase) []string {
+		if runs := c.listOpenImports(); len(runs) > 0 {
+			c.killAfterRunStart(slices.Concat(c.command, c.replaceInput("copy")))
+			c.requireRun(0, "", "import", "abort", c.listOpenImports()[len(runs)].ID)
+		}
+		return c.arguments
+	}},
+	"same file after a finish with a prefix": {value: "wrong", commandNames: []string{"import"}, getArguments: func(c identityCase) []string {
+		for _, run := range c.listOpenImports() {
+			c.requireRun(1, "has not processed all keys", "import", "finish", run.ID, c.prefixAdministrator)
+		}
+		return c.arguments
+	}},
+	"rollback of a plain import": {value: "wrong", decidingFlag: "--job", getArguments: func(c identityCase) []string { return c.arguments },
+		afterCompletion: func(c identityCase) {
+			_, err := c.client.Import(c.Context(), []client.Entry{{Key: "a/key", Value: []byte("plain")}}, client.ImportOptions{})
+			requireNoError(c.T, err)
+		},
+	},
+	"same file after a completion without --overwrite": {value: "wrong", commandNames: []string{"restore"}, getArguments: func(c identityCase) []string {
+		// Without the flag, other data is refused until the restore has stored its keys.
+		completion := c.startCommand(slices.DeleteFunc(slices.Concat(c.command, c.arguments), func(flag string) bool { return flag == "--overwrite" })...)
+		waitUntil(c.T, "the command without --overwrite exits", completion.hasExited)
+		if completion.command.ProcessState.Success() {
+			c.requireRun(0, "already complete", slices.Concat(c.command, c.arguments)...)
+		}
+		return c.arguments
 	}},
 	"new name": {value: "wrong", isNewJob: true, getArguments: func(c identityCase) []string {
 		return slices.Concat(c.arguments, []string{"--job", rand.Text()})
 	}},
+}
+
+func (c identityCase) killAfterRunStart(arguments []string) {
+	// The third request starts a run.
+	c.runUntilRequest(3, nil, arguments)
 }
 
 func (c identityCase) replaceInput(name string) []string {
@@ -100,12 +148,21 @@ func TestSecondCommandIsTheSameJobOrANewOneOrRefused(t *testing.T) {
 	t.Parallel()
 	for commandName, command := range identityCommands {
 		for kindName, kind := range repetitionKinds {
+			if kind.commandNames != nil && !slices.Contains(kind.commandNames, commandName) {
+				continue
+			}
 			t.Run(commandName+"/"+kindName, func(t *testing.T) {
 				t.Parallel()
 				cluster := &jobCluster{bulkCluster: startBulkCluster(t, 1), laterWrites: []string{"a/later=later"}}
 				cluster.writeIdentityInputs(command.command[0] == "backup")
 				c := identityCase{jobCluster: cluster, command: command.command}
-				for number, wasKilled := 1, true; wasKilled; number++ {
+				c.otherToken = c.createArchivedToken("other", "--role", "admin,write").fileFlag
+				c.prefixAdministrator = c.createArchivedToken("administrator", "--role", "admin,write", "--prefix", "a/").fileFlag
+				firstNumber := 1
+				if kind.afterCompletion != nil {
+					firstNumber = math.MaxInt32
+				}
+				for number, wasKilled := firstNumber, true; wasKilled; number++ {
 					c.applyWrites(c.client, "a/key=damaged", "a/later=damaged")
 					c.arguments = slices.Concat([]string{c.getPath("wrong")}, command.flags, []string{"--job", fmt.Sprint(number)})
 					first := c.runUntilRequest(number, command.isStart, slices.Concat(c.command, c.arguments))
@@ -114,6 +171,9 @@ func TestSecondCommandIsTheSameJobOrANewOneOrRefused(t *testing.T) {
 						if c.sendLaterWrites(expected); kind.isNewJob {
 							expected["a/later"] = "input"
 						}
+					}
+					if kind.afterCompletion != nil {
+						kind.afterCompletion(c)
 					}
 					arguments := slices.Concat(c.command, kind.getArguments(c))
 					second := c.startCommand(arguments...)

@@ -42,7 +42,7 @@ type keyState struct {
 	file     *dataFile
 	location location
 	isChange bool
-	// hasRevokedWriter means that an earlier undo has selected the change, or may have: an unselected token made it in the
+	// hasRevokedWriter means that an earlier undo has found the state tainted, or may have: an unselected token wrote it in the
 	// undone period, and is no longer valid.
 	hasRevokedWriter bool
 }
@@ -102,7 +102,7 @@ type timeline struct {
 
 // startPeriod precedes the changes of each period.
 func (t *timeline) startPeriod(base *keyState, maxBaseVersion uint64) {
-	base.hasRevokedWriter = t.last != nil && t.last.hasRevokedWriter && t.last.isEqual(base)
+	base.hasRevokedWriter = base.hasRevokedWriter || t.last != nil && t.last.hasRevokedWriter && t.last.isEqual(base)
 	t.base, t.maxBaseVersion, t.isGapAfterLast = base, maxBaseVersion, true
 }
 

@@ -23,6 +23,8 @@ type UndoOptions struct {
 	OwnTokenID   string
 	Since        time.Time
 	Prefix       string
+	// IsJobComplete means that the undo has no writer although it is no dry run, so it still saves its record.
+	IsJobComplete bool
 	// ReportKey is called once for each key, and never concurrently. lastWriter is the ID of the last token that the archive has for it.
 	ReportKey func(key string, outcome UndoOutcome, lastWriter string) error
 
@@ -43,7 +45,7 @@ type UndoResult struct {
 	UntracedTokenIDs []string `json:"untraced_token_ids,omitempty"`
 	// Gaps may hide changes.
 	Gaps []Gap `json:"gaps,omitempty"`
-	// RecordError, unless empty, says why a later undo cannot learn that the changes before the superseding ones are forged.
+	// RecordError, unless empty, says why a later undo cannot learn which states are forged.
 	RecordError string `json:"record_error,omitempty"`
 	// PlannedWriteCount is the number of keys that need a write.
 	PlannedWriteCount int64 `json:"-"`
@@ -130,14 +132,13 @@ func (a *Archive) Undo(ctx context.Context, source Source, clusterID string, wri
 	if err != nil {
 		return result, fmt.Errorf("nothing was changed: %w", err)
 	}
-	if writer == nil {
-		return result, nil
-	}
-	// Another token has replaced the undone changes of these keys, so the undo of that token would restore them.
-	if counts := result.KeyCounts; counts[OutcomeSuperseded]+counts[OutcomeUnchanged] > 0 {
-		if err := planner.earlierUndos.saveRecords(a.directory, result.ChangeCounts, options.Since); err != nil && counts[OutcomeSuperseded] > 0 {
+	if writer != nil || options.IsJobComplete && result.PlannedWriteCount == 0 {
+		if err := planner.earlierUndos.saveRecord(a.directory, planner.taintedHashes); err != nil {
 			result.RecordError = err.Error()
 		}
+	}
+	if writer == nil {
+		return result, nil
 	}
 	if err := writer.Finish(ctx, func(key string, outcome UndoOutcome) error { return report(key, outcome, "") }); err != nil {
 		return result, err

@@ -25,9 +25,10 @@ type undoPlanner struct {
 	// known has the tokens of the archive, and current those of the cluster.
 	known, current lineages
 	// isSelected is indexed by token ID, and reports that its changes are undone.
-	isSelected map[string]bool
-	// earlierUndos has the tokens of the earlier undos.
+	isSelected   map[string]bool
 	earlierUndos undoRecords
+	// taintedHashes becomes the record of this undo.
+	taintedHashes []uint64
 	// periods are those that can have a change to undo.
 	periods []undoPeriod
 }
@@ -41,20 +42,15 @@ type undoPeriod struct {
 
 func (a *Archive) newUndoPlanner(options UndoOptions, earlierUndos undoRecords, result *UndoResult) *undoPlanner {
 	planner := &undoPlanner{archive: a, options: options, earlierUndos: earlierUndos, result: result}
-	// A base does not say who wrote a value, so the reading starts before the changes of the earlier undos.
-	readFrom := options.Since
-	for _, since := range earlierUndos {
-		readFrom = getEarlierTime(readFrom, since)
-	}
 	for periodIndex, p := range a.listUsablePeriods() {
 		read := undoPeriod{segments: a.segments[periodIndex]}
-		if start, exists := p.findBase(readFrom); exists {
+		if start, exists := p.findBase(options.Since); exists {
 			read = undoPeriod{base: new(a.getBaseFile(start)), segments: a.listSegmentsFrom(periodIndex, start.Segment)}
 		} else if len(p.Bases) > 0 {
 			read.base = new(a.getBaseFile(p.Bases[0]))
 		}
 		// A shard that was ahead of the others may have changes after CompleteUntil, so only a later start excludes a period.
-		if !p.StartedAt.After(readFrom) {
+		if !p.StartedAt.After(options.Since) {
 			planner.periods = nil
 		}
 		planner.periods = append(planner.periods, read)
@@ -74,7 +70,7 @@ func (planner *undoPlanner) hasRevokedWriter(change Change) bool {
 	_, isKnown := planner.known[change.TokenID]
 	_, isValid := planner.current[change.TokenID]
 	return !planner.isUndone(change) &&
-		(planner.earlierUndos.coversChange(change.TokenID, change.Time) || isKnown && !isValid && !change.Time.Before(planner.options.Since))
+		(planner.earlierUndos.containsHash(hashChange(change)) || isKnown && !isValid && !change.Time.Before(planner.options.Since))
 }
 
 // isUntraced reports that an unknown token may be a descendant of a selected one, or even with KeepsCreated a replacement.
@@ -161,14 +157,17 @@ func (planner *undoPlanner) visitTimelines(ctx context.Context, sorter *shardsor
 func (planner *undoPlanner) readTimelines(ctx context.Context, keys []string) ([]timeline, error) {
 	timelines := make([]timeline, len(keys))
 	for _, read := range planner.periods {
-		if err := startPeriod(ctx, read.base, keys, timelines); err != nil {
+		if err := planner.startPeriod(ctx, read.base, keys, timelines); err != nil {
 			return nil, err
 		}
 		for _, segment := range read.segments {
 			err := segment.visitKeys(ctx, keys, func(keyIndex int, change Change, located location) error {
 				state := newChangeState(change, segment.dataFile, located)
 				state.hasRevokedWriter = planner.hasRevokedWriter(change)
-				timelines[keyIndex].addChange(change, state, planner.isUndone(change))
+				folded := &timelines[keyIndex]
+				if folded.addChange(change, state, planner.isUndone(change)); folded.cleanState != nil {
+					planner.taintedHashes = append(planner.taintedHashes, hashChange(change), hashState(change.Key, state))
+				}
 				return nil
 			})
 			if err != nil {
@@ -180,7 +179,7 @@ func (planner *undoPlanner) readTimelines(ctx context.Context, keys []string) ([
 }
 
 // startPeriod gives each timeline its key's state in file, which may be nil.
-func startPeriod(ctx context.Context, file *baseFile, keys []string, timelines []timeline) error {
+func (planner *undoPlanner) startPeriod(ctx context.Context, file *baseFile, keys []string, timelines []timeline) error {
 	if file == nil {
 		for index := range timelines {
 			timelines[index].startPeriod(new(keyState), 0)
@@ -192,6 +191,7 @@ func startPeriod(ctx context.Context, file *baseFile, keys []string, timelines [
 		states[keyIndex] = keyState{isKnown: true, hash: sha256.Sum256(value), file: file.dataFile, location: located}
 	})
 	for index, key := range keys {
+		states[index].hasRevokedWriter = planner.earlierUndos.containsHash(hashState(key, &states[index]))
 		timelines[index].startPeriod(&states[index], cmp.Or(summary.ShardVersions[file.sharding.GetShard(key)], math.MaxUint64))
 	}
 	return err

@@ -1,57 +1,87 @@
 package archive
 
 import (
-	"errors"
+	"bytes"
+	"encoding/binary"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
-	"time"
+	"regexp"
+	"slices"
 
-	"github.com/jorvik-press/shiftkv/internal/server/config"
+	"github.com/cespare/xxhash/v2"
 )
 
-// undoRecordPrefix starts the name of an empty file, which continues with a token ID and the start of its undone changes in
-// Unix microseconds. The files need no lock and no signature, because they only add keys to those that the operator must check.
-const undoRecordPrefix = "undone-"
+// undoRecordPattern matches the name of an undo record, which ends with the checksum of its content. The files need no lock
+// and no signature, because they only add keys to those that the operator must check.
+var undoRecordPattern = regexp.MustCompile(`^undone-[0-9a-f]{16}$`)
 
-// undoRecords has the earliest time from which an undo has selected each token's changes.
-type undoRecords map[string]time.Time
+const undoHashSize = 8
 
-func loadUndoRecords(directory string) (undoRecords, error) {
+// undoRecords has the sorted hashes of the changes and states that earlier undos have found tainted. A later undo needs
+// no file from before its own start to recognize them.
+type undoRecords []uint64
+
+func hashChange(change Change) uint64 {
+	return xxhash.Sum64(append(binary.BigEndian.AppendUint64([]byte{'v'}, change.Version), change.Key...))
+}
+
+// hashState identifies a state in a base, which has neither versions nor writers.
+func hashState(key string, state *keyState) uint64 {
+	if state.isAbsent {
+		return xxhash.Sum64String("a" + key)
+	}
+	return xxhash.Sum64String("s" + string(state.hash[:]) + key)
+}
+
+func formatUndoRecordName(content []byte) string {
+	return fmt.Sprintf("undone-%016x", xxhash.Sum64(content))
+}
+
+func loadUndoRecords(directory string) (records undoRecords, err error) {
 	entries, err := os.ReadDir(directory)
-	records := undoRecords{}
 	for _, entry := range entries {
-		name, isRecord := strings.CutPrefix(entry.Name(), undoRecordPrefix)
-		tokenID, timeText, _ := strings.Cut(name, "-")
-		if microseconds, err := strconv.ParseInt(timeText, 10, 64); isRecord && err == nil && !records.coversChange(tokenID, time.UnixMicro(microseconds)) {
-			records[tokenID] = time.UnixMicro(microseconds)
+		if !undoRecordPattern.MatchString(entry.Name()) {
+			continue
+		}
+		path := filepath.Join(directory, entry.Name())
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("read the record of an earlier undo: %w", err)
+		}
+		if len(content)%undoHashSize != 0 || formatUndoRecordName(content) != entry.Name() {
+			return nil, fmt.Errorf("the record %q of an earlier undo is damaged: delete it, and repeat that undo to write it again", path)
+		}
+		for hash := range slices.Chunk(content, undoHashSize) {
+			records = append(records, binary.BigEndian.Uint64(hash))
 		}
 	}
+	slices.Sort(records)
 	return records, err
 }
 
-func (records undoRecords) coversChange(tokenID string, instant time.Time) bool {
-	since, exists := records[tokenID]
-	return exists && !instant.Before(since)
+func (records undoRecords) containsHash(hash uint64) bool {
+	_, exists := slices.BinarySearch(records, hash)
+	return exists
 }
 
-// saveRecords adds the tokens in changeCounts to directory, unless records, which were loaded from it, has them.
-func (records undoRecords) saveRecords(directory string, changeCounts map[string]int64, since time.Time) error {
-	for tokenID := range changeCounts {
-		if records.coversChange(tokenID, since) {
-			continue
-		}
-		path := filepath.Join(directory, fmt.Sprintf("%s%s-%d", undoRecordPrefix, tokenID, since.UnixMicro()))
-		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err == nil {
-			err = errors.Join(file.Close(), config.SyncParentDirectory(path))
-		}
-		if err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
+// saveRecord sorts hashes, and adds those to directory that records, which were loaded from it, lacks.
+func (records undoRecords) saveRecord(directory string, hashes []uint64) error {
+	slices.Sort(hashes)
+	var content []byte
+	for _, hash := range slices.Compact(hashes) {
+		if !records.containsHash(hash) {
+			content = binary.BigEndian.AppendUint64(content, hash)
 		}
 	}
+	if len(content) == 0 {
+		return nil
+	}
+	path := filepath.Join(directory, formatUndoRecordName(content))
+	if err := copyToFile(path, bytes.NewReader(content)); err != nil {
+		return err
+	}
+	// The owner of directory must be able to read the record of an undo that root has run.
+	_ = os.Chmod(path, 0o644) // Some file systems have no modes.
 	return nil
 }

@@ -18,7 +18,7 @@ import (
 // ErrNothingRestored marks the failure of a restore that has not changed the cluster.
 var ErrNothingRestored = errors.New("nothing was restored")
 
-// overwriteRunPrefix starts the ID of a run with MayOverwrite, for which other data is no reason to abort.
+// overwriteRunPrefix starts the ID of a run if any command of its job has had MayOverwrite. Other data is no reason to abort that job.
 const overwriteRunPrefix = "overwrite-"
 
 // RestoreOptions modify Restore.
@@ -95,14 +95,14 @@ func (job *restorer) prepareRun(ctx context.Context) error {
 	if err := last.checkNotImported(job.options.Job); err != nil {
 		return err
 	}
-	name := job.options.Job.String()
+	name, hasOverwrite := job.options.Job.String(), job.options.MayOverwrite
 	if last.Job.HasSameInput(job.options.Job) {
-		name = record.Run.Job
+		name, hasOverwrite = record.Run.Job, hasOverwrite || strings.HasPrefix(record.Run.ID, overwriteRunPrefix)
 	}
 	job.previous = record
 	job.run = newRun(record, max(job.summary.Generation, getMaxGeneration(states))+1, name, wire.RestoreClosing)
 	job.run.DeletesExtraKeys, job.run.SourceIDs = job.options.DeleteExtraKeys, job.summary.formatSourceIDs()
-	if job.options.MayOverwrite {
+	if hasOverwrite {
 		job.run.ID = overwriteRunPrefix + job.run.ID
 	}
 	for _, state := range states {

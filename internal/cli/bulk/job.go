@@ -161,7 +161,7 @@ func (job Job) NewRepetitionError(now time.Time, objection string) error {
 	return fmt.Errorf("the same command has completed its job of %s, but %s. %s", job.FormatStart(), objection, NewJobAdvice)
 }
 
-// listedJob is a run of the token, or a job of another token with shared prefixes. Its job is zero unless this program has recorded one.
+// listedJob is a run of the token, or of another token with shared prefixes. Its job is zero unless this program has recorded one.
 type listedJob struct {
 	client.OpenImport
 	job Job
@@ -185,10 +185,8 @@ func (cluster Cluster) listJobs(ctx context.Context, shards []int) (list jobList
 	err = cluster.RunRequest(ctx, func(ctx context.Context) error {
 		imports, err := cluster.Client.ListImports(ctx, shards)
 		for _, run := range slices.Concat(imports.Runs, imports.FinishedJobs, imports.SharedJobs) {
-			if run.IsOwn || run.Job != "" {
-				job := ParseJob(strings.TrimSuffix(run.Job, wire.AbortedJobSuffix))
-				list.jobs = append(list.jobs, listedJob{run, job, run.IsFinished && !run.IsAborted()})
-			}
+			job := ParseJob(strings.TrimSuffix(run.Job, wire.AbortedJobSuffix))
+			list.jobs = append(list.jobs, listedJob{run, job, run.IsFinished && !run.IsAborted()})
 		}
 		list.recordsJobs = imports.RecordsJobs
 		return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // A run with a Job is a named import whose name the cluster finds. One rule selects it:
@@ -43,7 +44,7 @@ func (run *Run) SelectJob(ctx context.Context, digest uint64, instant time.Time)
 	if err != nil {
 		return run.Fail(ctx, new(ImportTotals), err)
 	}
-	listed, err := list.selectJob(run.selected, run.run, run.isSameInput)
+	listed, err := run.selectJob(list)
 	if err != nil {
 		return errors.Join(err, run.Discard(ctx))
 	}
@@ -60,27 +61,36 @@ func (run *Run) SelectJob(ctx context.Context, digest uint64, instant time.Time)
 	return run.continueJob(ctx, list, listed)
 }
 
-// selectJob returns the run of the job read. own is the run that the process has started or that its checkpoint names, and
-// may have no ID. isSameInput is RunOptions.IsSameInput.
-func (list jobList) selectJob(read Job, own *client.ImportRun, isSameInput bool) (listedJob, error) {
+// selectJob returns the run of the job that this process has read.
+func (run *Run) selectJob(list jobList) (listedJob, error) {
+	// own is the run that the process has started or that its checkpoint names, and may have no ID.
+	read, own := run.selected, run.run
 	if listed, exists := list.findJob(func(listed listedJob) bool { return listed.IsOwn && listed.job.HasSameInput(read) }); exists {
 		return listed, nil
 	}
+	// The oldest start keeps the most writes.
+	oldestIndex := slices.IndexFunc(list.jobs, func(listed listedJob) bool {
+		return listed.ID == own.ID || listed.job.InputDigest == 0 && listed.hasStartedIn(own.Shards) && listed.job.mayHaveSameSource(read)
+	})
+	var oldest listedJob
+	if oldestIndex >= 0 {
+		oldest = list.jobs[oldestIndex]
+	}
+	// The job belongs to the token that has recorded its digest, or else to the first that has started it. A start by this
+	// process is the last, whatever the clocks say.
+	isFirstStart := oldest.IsOwn && (oldest.ID != own.ID || run.isResumed)
 	// Another token could record any job, so its record is no evidence for continuing or for a success.
-	if listed, exists := list.findJob(func(listed listedJob) bool { return !listed.IsOwn && listed.job.mayHaveSameInput(read) }); exists {
+	if listed, exists := list.findJob(func(listed listedJob) bool {
+		return !listed.IsOwn && listed.job.mayHaveSameInput(read) && (listed.job.InputDigest != 0 || !isFirstStart && listed.hasStartedIn(own.Shards))
+	}); exists {
 		return listed, fmt.Errorf("another token has started this job at %s, and only that token can continue it. %s", listed.job.FormatStart(), NewJobAdvice)
 	}
-	// The oldest start keeps the most writes.
-	for _, listed := range list.jobs {
-		job := listed.job
-		if listed.ID != own.ID && (job.InputDigest != 0 || !listed.hasStartedIn(own.Shards) || !job.mayHaveSameSource(read)) {
-			continue
+	if oldestIndex >= 0 {
+		if oldest.job.Source == read.Source || run.isSameInput {
+			return oldest, nil
 		}
-		if job.Source == read.Source || isSameInput {
-			return listed, nil
-		}
-		return listed, fmt.Errorf("the command of %s has not read its file to the end, so this one may be a copy or a correction. "+
-			"If the content is the same, add --same-input, which keeps the writes since then. %s", job.FormatStart(), NewJobAdvice)
+		return oldest, fmt.Errorf("the command of %s has not read its file to the end, so this one may be a copy or a correction. "+
+			"If the content is the same, add --same-input, which keeps the writes since then. %s", oldest.job.FormatStart(), NewJobAdvice)
 	}
 	return listedJob{}, fmt.Errorf("the input has changed since its job started, or the cluster has lost that job. %s", NewJobAdvice)
 }
@@ -136,7 +146,7 @@ func (run *Run) checkOverlap(ctx context.Context) error {
 	if slices.Contains(ids, own.ID) {
 		ids = slices.DeleteFunc(ids, func(id string) bool { return id == own.ID })
 		for _, earlier := range list.jobs {
-			if earlier.ID < own.ID && earlier.StoredCount > 0 {
+			if earlier.ID < own.ID && earlier.StoredCount > 0 && earlier.Job != wire.AbortedJobSuffix {
 				ids = append(ids, earlier.ID)
 			}
 		}

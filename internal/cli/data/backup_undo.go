@@ -128,7 +128,7 @@ func (command *undoCommand) undoChanges(ctx context.Context, cluster bulk.Cluste
 	if err != nil {
 		return fmt.Errorf("nothing was changed: start the job, which needs the role write: %w", err)
 	}
-	command.options.Since = command.since.resolveTime(record.Job.StartedAt)
+	command.options.Since, command.options.IsJobComplete = command.since.resolveTime(record.Job.StartedAt), record.IsComplete
 	reportResumedJob(command.Command, record.Job, record.IsResumed && !record.IsComplete)
 	var writer archive.UndoWriter
 	if !command.isDryRun && !record.IsComplete {
@@ -233,7 +233,7 @@ func (command *undoCommand) printResult(result archive.UndoResult) error {
 		fmt.Fprintf(output, "%d selected tokens are not revoked, and can write again: run \"shiftkv token revoke %s\".\n", len(ids), strings.Join(command.options.TokenIDs, " "))
 	}
 	if result.RecordError != "" {
-		fmt.Fprintf(output, "The undo of another token could bring back the superseded changes, because the archive lacks the record of this one. "+
+		fmt.Fprintf(output, "The undo of another token could bring back the undone changes, because the archive lacks the record of this one. "+
 			"Repeat the command with write access to the archive: %s\n", result.RecordError)
 	}
 	if command.isDryRun {

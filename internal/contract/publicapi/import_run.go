@@ -1,8 +1,11 @@
 package publicapi
 
 import (
+	"crypto/sha256"
 	"strings"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -53,9 +56,9 @@ type RunResponse struct {
 // OpenRunsResponse is the body of GET /v1/shards/runs, oldest first.
 type OpenRunsResponse struct {
 	Runs []OpenRun `json:"runs"`
-	// FinishedJobs has the token's runs with a job that some listed shard has finished or aborted. Those are not in Runs.
+	// FinishedJobs has the token's runs that some listed shard has finished or aborted. Those are not in Runs.
 	FinishedJobs []OpenRun `json:"finished_jobs,omitempty"`
-	// SharedJobs has the jobs of other tokens with shared prefixes, unless they are in Runs.
+	// SharedJobs has the runs of other tokens with shared prefixes, unless they are in Runs.
 	SharedJobs []OpenRun `json:"shared_jobs,omitempty"`
 	// RecordsJobs means that the cluster accepts the parameter "job", which needs wire.SafetyFormat.
 	RecordsJobs bool `json:"records_jobs,omitempty"`
@@ -98,4 +101,13 @@ func ResolveRepeatedKeys(entries []entrycodec.Entry) []entrycodec.Entry {
 		resolved[index] = entries[lastIndexes[entry.Key]]
 	}
 	return resolved
+}
+
+// GetRunAlias returns an ID with the time of the valid ID runID, from which runID cannot be derived.
+func GetRunAlias(runID string) string {
+	const timeSize = 6
+	id, _ := uuid.Parse(runID) // The alias of a malformed ID matches no run.
+	hash := sha256.Sum256(id[:])
+	copy(id[timeSize:], hash[:])
+	return id.String()
 }

@@ -42,7 +42,8 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		return checkStoredKeys(s.renewImport(command.ID))
 	case wire.ImportFinish:
 		result := checkStoredKeys(s.renewImport(command.ID))
-		if run, wasOpen := s.endImport(command.ID); wasOpen {
+		if run, wasOpen := s.imports.RemoveRun(command.ID); wasOpen {
+			s.recordEndedImport(run)
 			s.imports.AddFinishedRun(run)
 		}
 		return result
@@ -117,9 +118,16 @@ func (s *State) abortImport(command *wire.ImportCommand, token wire.TokenTag) wi
 
 func (s *State) endImport(id wire.WriteID) (run wire.ImportRun, wasOpen bool) {
 	if run, wasOpen = s.imports.RemoveRun(id); wasOpen {
-		s.recordEndedImport(run)
+		s.recordUnfinishedImport(run)
 	}
 	return run, wasOpen
+}
+
+// recordUnfinishedImport follows every end of run but ImportFinish.
+func (s *State) recordUnfinishedImport(run wire.ImportRun) {
+	if s.recordEndedImport(run); s.Metadata.Format >= wire.SafetyFormat {
+		s.imports.AddRunWithoutJob(run)
+	}
 }
 
 // recordEndedImport needs no room for the result, because startImport has checked that, and open runs are few.
@@ -133,7 +141,7 @@ func (s *State) recordEndedImport(run wire.ImportRun) {
 // applyFloorsToImports follows each change of the write ID floor, and the start of a restore.
 func (s *State) applyFloorsToImports() {
 	for _, run := range s.imports.AdvanceTime(s.Metadata.WriteIDTime) {
-		s.recordEndedImport(run)
+		s.recordUnfinishedImport(run)
 	}
 	if s.IsRestoring() {
 		s.imports.SuspendRuns()

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -126,12 +127,11 @@ func (t *ImportTable) ListOpenRuns() (views []wire.ImportView) {
 	return views
 }
 
-// ListFinishedJobs returns each finished or aborted run that has a job, with the status of FindRun.
+// ListFinishedJobs returns each finished or aborted run with the status of FindRun.
 func (t *ImportTable) ListFinishedJobs() (views []wire.ImportView) {
 	for _, run := range t.header.FinishedRuns {
-		if _, status := t.FindRun(run.ID); run.Job != "" {
-			views = append(views, wire.ImportView{Run: run, Status: status, IsFinished: true})
-		}
+		_, status := t.FindRun(run.ID)
+		views = append(views, wire.ImportView{Run: run, Status: status, IsFinished: true})
 	}
 	return views
 }
@@ -141,8 +141,11 @@ func (t *ImportTable) ListFinishedJobs() (views []wire.ImportView) {
 func (t *ImportTable) ExtendJob(id wire.WriteID, job string, scope wire.PrefixList) bool {
 	isCompatible := true
 	t.updateOpenRun(id, func(run *wire.ImportRun) {
+		if run.Job == "" {
+			run.Scope = cmp.Or(scope, run.Scope)
+		}
 		if strings.HasPrefix(job, run.Job) {
-			run.Job, run.Scope = job, cmp.Or(run.Scope, scope)
+			run.Job = job
 		}
 		isCompatible = strings.HasPrefix(run.Job, job)
 	})
@@ -253,6 +256,27 @@ func (t *ImportTable) AddAbortedRun(run wire.ImportRun, discardedJob string) {
 		run.Job = ""
 	}
 	run.Job += wire.AbortedJobSuffix
+	t.AddFinishedRun(run)
+}
+
+// AddRunWithoutJob takes a run that has ended without ImportFinish, and keeps it if it has no job and has changed keys, so
+// that a rollback sees it. A token keeps only its newest one that has overwritten keys, and its newest other one, because
+// every plain request is a run, and would otherwise displace that token's jobs.
+func (t *ImportTable) AddRunWithoutJob(run wire.ImportRun) {
+	if run.Job != "" || run.Counts.CreatedCount+run.Counts.OverwrittenCount == 0 {
+		return
+	}
+	run.Job, run.IsTransient = wire.AbortedJobSuffix, false
+	runs := t.header.FinishedRuns
+	index := slices.IndexFunc(runs, func(other wire.ImportRun) bool {
+		return other.Token == run.Token && other.Job == run.Job && (other.Counts.OverwrittenCount > 0) == (run.Counts.OverwrittenCount > 0)
+	})
+	if index >= 0 {
+		if bytes.Compare(runs[index].ID[:], run.ID[:]) > 0 {
+			return
+		}
+		t.header.FinishedRuns = slices.Concat(runs[:index], runs[index+1:])
+	}
 	t.AddFinishedRun(run)
 }
 

@@ -33,6 +33,9 @@ type Importer struct {
 
 // UpdateImportRun implements api.Operations.
 func (i *Importer) UpdateImportRun(request api.ImportRunRequest, done func(api.ImportRunResult, error)) {
+	if i.Maintainer.endpoint.GetActiveFormat() < wire.SafetyFormat {
+		request.Command.Scope = ""
+	}
 	if wire.GetRequiredFormat(&request.Command) > i.Maintainer.endpoint.GetActiveFormat() {
 		done(api.ImportRunResult{}, api.ErrUnavailable)
 		return

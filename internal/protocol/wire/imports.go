@@ -32,6 +32,7 @@ const (
 
 // AbortedJobSuffix ends the Job of an aborted run in ImportTable.FinishedRuns, and sorts after every other extension. An
 // ImportAbort that has the run's Job discards that: only the suffix remains, and only if the run has stored keys.
+// It is also the Job of a run that had none, and has changed keys.
 const AbortedJobSuffix = "~aborted"
 
 // ImportFence numbers the processes that use a run one after another, so that the delayed requests of one can be stopped.
@@ -51,7 +52,7 @@ type ImportCommand struct {
 	AttemptDigest uint64
 	// Job, unless empty, extends ImportRun.Job. ImportAbort only compares it.
 	Job string `format:"8"`
-	// Scope becomes ImportRun.Scope with the run's first Job.
+	// Scope becomes ImportRun.Scope with the run's start, and with its first Job.
 	Scope PrefixList `format:"8"`
 }
 
@@ -86,7 +87,7 @@ type ImportRun struct {
 	// OverlappingRun, which only a run with a Job has, is the last run that has stored keys since this one started, among
 	// the earlier ones that are not transient, and have its token or a key of its Scope. It is ID once two unfinished ones have.
 	OverlappingRun WriteID `format:"8"`
-	// Scope, which only a run with a Job has, is the GetImportScope of the token that recorded that.
+	// Scope is the GetImportScope of the token that has recorded Job, or else of the one that has started the run.
 	Scope PrefixList `format:"8"`
 }
 

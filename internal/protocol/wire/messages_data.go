@@ -127,7 +127,7 @@ type ViewRequest struct {
 	LastImportKey string
 	// ListsImports asks instead for the Run and the Status of each open one.
 	ListsImports bool
-	// ListsFinishedJobs adds to those the finished runs that have a Job.
+	// ListsFinishedJobs adds to those ImportTable.FinishedRuns.
 	ListsFinishedJobs bool `format:"8"`
 }
 

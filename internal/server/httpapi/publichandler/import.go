@@ -115,7 +115,7 @@ func (handler *Handler) importInOwnRun(
 		return result, nodeaccess.GetProblem(err)
 	}
 	run := newAttemptRun(attempt, maxVersion, entries, status.ShardCount)
-	attempt.Run = run.Command.ID
+	attempt.Run, run.Command.Scope = run.Command.ID, token.GetImportScope()
 	if _, err := handler.updateImportRun(run); err != nil {
 		problem = getImportProblem(err)
 	} else {

@@ -1,7 +1,6 @@
 package publichandler
 
 import (
-	"crypto/sha256"
 	"maps"
 	"math"
 	"net/http"
@@ -41,7 +40,7 @@ func (handler *Handler) serveRun(request *listener.Request, token wire.Token, qu
 	if command.Job = query.values.Get("job"); len(command.Job) > publicapi.MaxJobSize {
 		query.recordMalformed("job must have at most %d bytes", publicapi.MaxJobSize)
 	}
-	if command.Job != "" {
+	if command.Job != "" || request.Method != http.MethodPost {
 		command.Scope = token.GetImportScope()
 	}
 	if command.Fence != 0 {
@@ -74,7 +73,7 @@ func (handler *Handler) serveRun(request *listener.Request, token wire.Token, qu
 }
 
 // serveOpenRuns handles GET /v1/shards/runs. Any writer that knows an ID can end its run, so only an administrator
-// without a prefix sees the IDs of other tokens' runs. Every token also sees the jobs that may change its keys.
+// without a prefix sees the IDs of other tokens' runs. Every token also sees the runs that may change its keys.
 func (handler *Handler) serveOpenRuns(_ *listener.Request, token wire.Token, query *queryParameters) listener.Response {
 	seesAllRuns := token.Roles&wire.RoleAdmin != 0 && token.Prefix == ""
 	scope, tag := token.GetImportScope(), wire.GetTokenTag(token.Hash)
@@ -91,7 +90,12 @@ func (handler *Handler) serveOpenRuns(_ *listener.Request, token wire.Token, que
 		for _, open := range imports {
 			isOwn[open.ID] = open.Token == tag
 		}
-		formatID := func(id wire.WriteID) string { return formatRunID(id, seesAllRuns || isOwn[id]) }
+		formatID := func(id wire.WriteID) string {
+			if seesAllRuns || isOwn[id] {
+				return uuid.UUID(id).String()
+			}
+			return publicapi.GetRunAlias(uuid.UUID(id).String())
+		}
 		for _, open := range imports {
 			run := publicapi.OpenRun{
 				ID: formatID(open.ID), StartedAt: open.ID.GetTimestamp().ToTime().UTC(), IsOwn: isOwn[open.ID],
@@ -114,16 +118,6 @@ func (handler *Handler) serveOpenRuns(_ *listener.Request, token wire.Token, que
 		}
 		return document, err
 	})
-}
-
-// formatRunID returns id if isRevealed, and otherwise an alias with the same time, from which id cannot be derived.
-func formatRunID(id wire.WriteID, isRevealed bool) string {
-	const timeSize = 6
-	if !isRevealed {
-		hash := sha256.Sum256(id[:])
-		copy(id[timeSize:], hash[:])
-	}
-	return uuid.UUID(id).String()
 }
 
 // runAdmittedShardRequest is runAdmittedScan for a request to each shard in the parameter "shards".
