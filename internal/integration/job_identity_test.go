@@ -103,8 +103,7 @@ var repetitionKinds = map[string]struct {
 }
 
 func (c identityCase) killAfterRunStart(arguments []string) {
-	// The third request starts a run.
-	c.runUntilRequest(3, nil, arguments)
+	c.runUntilMatch(func(_ int, request *http.Request) bool { return request.URL.Query().Has("job") }, nil, arguments)
 }
 
 func (c identityCase) replaceInput(name string) []string {

@@ -153,7 +153,12 @@ type interruption struct {
 }
 
 // runUntilRequest kills the command once the cluster has served its request with number, whose response is dropped.
-func (c *jobCluster) runUntilRequest(number int, isStart func(*http.Request) bool, arguments []string) (result interruption) {
+func (c *jobCluster) runUntilRequest(number int, isStart func(*http.Request) bool, arguments []string) interruption {
+	return c.runUntilMatch(func(requestCount int, _ *http.Request) bool { return requestCount == number }, isStart, arguments)
+}
+
+// runUntilMatch is runUntilRequest for the first request that isLast accepts.
+func (c *jobCluster) runUntilMatch(isLast func(requestCount int, request *http.Request) bool, isStart func(*http.Request) bool, arguments []string) (result interruption) {
 	nodeURL, err := url.Parse(c.Nodes[0].URL)
 	requireNoError(c.T, err)
 	var mutex sync.Mutex
@@ -170,7 +175,7 @@ func (c *jobCluster) runUntilRequest(number int, isStart func(*http.Request) boo
 			result.hasRecordedJob = result.hasRecordedJob || request.URL.Query().Has("job")
 			result.hasStarted = result.hasStarted || isStart == nil && result.hasRecordedJob || isStart != nil && isStart(request)
 		}
-		if requestCount++; requestCount == number {
+		if requestCount++; isLast(requestCount, request) {
 			result.wasKilled = command.command.Process.Kill() == nil
 			<-command.exited
 			return
