@@ -15,31 +15,49 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// testWriteIDLead exceeds the duration of a move that does not wait for it.
-const testWriteIDLead = 12 * time.Second
+// A move completes after shortWriteIDLead, which a slow machine may take without any wait. So each test also
+// requires that the move stops at an ID with longWriteIDLead, which exceeds the timeouts of all its steps.
+const (
+	shortWriteIDLead = 12 * time.Second
+	longWriteIDLead  = 4 * time.Minute
+)
 
 func newFutureWriteID(lead time.Duration) string {
 	return uuid.UUID(wire.WriteID(publicapi.NewWriteID()).WithTimestamp(wire.NewTimestamp(time.Now().Add(lead)))).String()
 }
 
+// requireWait requires that command has reported message, and still runs.
+func requireWait(t *testing.T, command *process, message string) {
+	t.Helper()
+	waitUntil(t, "the command to wait or exit", func() bool { return command.hasExited() || strings.Contains(command.stderr.String(), message) })
+	if command.hasExited() {
+		t.Fatalf("the command has exited, expected it to wait for a write ID: %s", command.stderr.String())
+	}
+}
+
+// requirePendingRetirement starts the retirement of c, and imports its tokens as after an interruption of that command.
+func (c *testCluster) requirePendingRetirement(successor *testCluster, flags string) {
+	c.t.Helper()
+	requireWait(c.t, c.startCommand(c.token, "cluster retire "+flags+" "+successor.succeed(c)), "have not confirmed")
+	c.runDataCommand("token export " + c.getPath("tokens.json"))
+	successor.runCommand("token import " + c.getPath("tokens.json"))
+}
+
 func TestSuccessorSavesNoFutureWriteIDThatItsPredecessorHasFailed(t *testing.T) {
 	t.Parallel()
-	for _, step := range []string{"before the freeze", "after the backup", "before a disaster"} {
+	for _, step := range []string{"before the backup", "after the backup", "before a disaster"} {
 		t.Run(step, func(t *testing.T) {
 			t.Parallel()
 			old := startCluster(t, 1)
-			var writeID string
-			failWriteID := func() {
-				writeID = newFutureWriteID(testWriteIDLead)
-				old.requireResolution(writeID, client.OutcomeFailed)
-			}
-			if step != "after the backup" {
-				failWriteID()
-			}
-			old.runCommand("cluster freeze")
-			successor := old.startRestoredCluster()
+			var successor *testCluster
 			if step == "after the backup" {
-				failWriteID()
+				successor = old.startRestoredCluster()
+			}
+			writeID := newFutureWriteID(shortWriteIDLead)
+			old.requireResolution(writeID, client.OutcomeFailed)
+			old.runCommand("cluster freeze")
+			if successor == nil {
+				successor = old.startRestoredCluster()
 			}
 			if step == "before a disaster" {
 				successor.runCommand("cluster succeed --predecessor unreachable " + old.getClusterID())
@@ -50,34 +68,47 @@ func TestSuccessorSavesNoFutureWriteIDThatItsPredecessorHasFailed(t *testing.T) 
 			successor.requireWriteOutcome(client.OutcomeSaved)
 		})
 	}
+	t.Run("long lead before the backup", func(t *testing.T) {
+		t.Parallel()
+		old, successor := startCluster(t, 1), startCluster(t, 1)
+		old.requireResolution(newFutureWriteID(longWriteIDLead), client.OutcomeFailed)
+		old.runCommand("cluster freeze")
+		old.runDataCommand("backup create " + old.getPath("cluster.backup"))
+		requireWait(t, successor.startDataCommand(successor.token, "backup restore "+old.getPath("cluster.backup")), "whose IDs are ahead")
+	})
 }
 
 func TestSuccessorFailsNoFutureWriteIDThatAReturnedPredecessorHasSaved(t *testing.T) {
 	t.Parallel()
-	old := startCluster(t, 1)
-	successor := old.startRestoredCluster()
-	successor.runCommand("cluster succeed --predecessor unreachable " + old.getClusterID())
-	writeID := newFutureWriteID(testWriteIDLead)
-	old.requireWriteOutcome(client.OutcomeSaved, client.WithWriteID(writeID))
-	old.runCommand("cluster freeze")
-	old.runCommand("cluster retire --accept-data-loss " + successor.succeed(old))
-	old.runDataCommand("token export " + old.getPath("tokens.json"))
-	successor.runCommand("token import " + old.getPath("tokens.json"))
-	successor.requireResolution(writeID, client.OutcomeUnknown)
-	successor.requireResolution(client.NewWriteID(), client.OutcomeFailed)
+	for _, lead := range []time.Duration{shortWriteIDLead, longWriteIDLead} {
+		t.Run(lead.String(), func(t *testing.T) {
+			t.Parallel()
+			old := startCluster(t, 1)
+			successor := old.startRestoredCluster()
+			successor.runCommand("cluster succeed --predecessor unreachable " + old.getClusterID())
+			writeID := newFutureWriteID(lead)
+			old.requireWriteOutcome(client.OutcomeSaved, client.WithWriteID(writeID))
+			old.runCommand("cluster freeze")
+			if lead == longWriteIDLead {
+				old.requirePendingRetirement(successor, "--accept-data-loss")
+			} else {
+				old.runCommand("cluster retire --accept-data-loss " + successor.succeed(old))
+				old.runDataCommand("token export " + old.getPath("tokens.json"))
+				successor.runCommand("token import " + old.getPath("tokens.json"))
+				successor.requireResolution(client.NewWriteID(), client.OutcomeFailed)
+			}
+			successor.requireResolution(writeID, client.OutcomeUnknown)
+		})
+	}
 }
 
-// The operator has interrupted "cluster retire".
 func TestTokensOpenNoSuccessorBeforeTheLastWriteIDOfItsPredecessor(t *testing.T) {
 	t.Parallel()
 	old := startCluster(t, 1)
-	old.runCommand("cluster freeze")
 	successor := old.startRestoredCluster()
-	old.requireResolution(newFutureWriteID(4*time.Minute), client.OutcomeFailed)
-	retirement := old.startCommand(old.token, "cluster retire "+successor.succeed(old))
-	waitUntil(t, "the retirement to report a pending shard", func() bool { return strings.Contains(retirement.stderr.String(), "have not confirmed") })
-	old.runDataCommand("token export " + old.getPath("tokens.json"))
-	successor.runCommand("token import " + old.getPath("tokens.json"))
+	old.requireResolution(newFutureWriteID(longWriteIDLead), client.OutcomeFailed)
+	old.runCommand("cluster freeze")
+	old.requirePendingRetirement(successor, "")
 	successor.requireWriteStatus(successor.token, http.StatusServiceUnavailable)
 }
 
@@ -85,7 +116,7 @@ func TestSuccessorSavesNoFutureWriteIDThatFailedBetweenTheBackupAndADisaster(t *
 	t.Parallel()
 	old := startCluster(t, 1)
 	successor := old.startRestoredCluster()
-	writeID, oldID := newFutureWriteID(4*time.Minute), old.getClusterID()
+	writeID, oldID := newFutureWriteID(longWriteIDLead), old.getClusterID()
 	old.requireResolution(writeID, client.OutcomeFailed)
 	old.nodes[0].stop(t)
 	successor.runCommand("cluster succeed --predecessor unreachable " + oldID)

@@ -2,7 +2,9 @@ package integration
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/client"
@@ -39,6 +41,11 @@ func TestSuccessorSavesNoWriteThatItsPredecessorHasFailed(t *testing.T) {
 			if state == "retired" {
 				old.completeMove(successor)
 			} else {
+				// A client would repeat this request until its timeout.
+				request := fmt.Sprintf(`{"key":"key","write_id":%q}`, newFutureWriteID(longWriteIDLead))
+				if status, body := sendRequest(http.MethodPost, old.getURL(0)+"/v1/resolve", old.token, request); !strings.Contains(body, "frozen") || !strings.Contains(body, `"outcome":"unknown"`) {
+					t.Fatalf("the resolution of a future ID returned %d %s, expected the outcome unknown", status, body)
+				}
 				successor.runCommand("cluster succeed --predecessor unreachable " + old.getClusterID())
 			}
 			successor.requireWriteOutcome(client.OutcomeUnknown, client.WithWriteID(writeID))

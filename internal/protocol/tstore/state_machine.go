@@ -84,6 +84,10 @@ func (m *stateMachine) applyEntry(entry wire.Entry) {
 		m.listener.stopAtUnknownCommand(err)
 		return
 	}
+	// The coordinator orders a cancellation against a freeze by this floor.
+	if effect.Result.Status == wire.StatusCancelled {
+		effect.Result.Version = m.state.Metadata.CatalogVersion
+	}
 	if observe := m.config.Observer.OnApply; observe != nil {
 		observe(m.address.Shard, m.address.Epoch, entry.Position.Index, entry.Position.Term, entry.Command)
 	}

@@ -150,7 +150,8 @@ const (
 )
 
 // Result is the result of a command. Version is set for an applied write or catalog change. With StatusIDExpired,
-// it is zero or the Timestamp from which the shard accepts IDs after a generation switch.
+// it is zero or the Timestamp from which the shard accepts IDs after a generation switch. With StatusCancelled,
+// it is the shard's catalog floor at that entry, or zero from a member of an earlier release.
 type Result struct {
 	Status  Status
 	Version Version
