@@ -3,6 +3,7 @@ package data
 import (
 	"context"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,7 +17,12 @@ func (flags *bulkFlags) runWithWritableCluster(command *cobra.Command, run func(
 	return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
 		// GetBool fails for a command without that flag.
 		if isDryRun, _ := command.Flags().GetBool("dry-run"); !isDryRun {
-			if err := waitForWriteDelay(ctx, command, cluster); err != nil {
+			getDelay := func(ctx context.Context) (time.Duration, error) {
+				ctx, cancel := context.WithTimeout(ctx, cluster.RequestTimeout)
+				defer cancel()
+				return cluster.Client.GetWriteDelay(ctx)
+			}
+			if err := waitForWriteDelay(ctx, command.ErrOrStderr(), getDelay); err != nil {
 				return err
 			}
 		}
@@ -24,19 +30,25 @@ func (flags *bulkFlags) runWithWritableCluster(command *cobra.Command, run func(
 	})
 }
 
-func waitForWriteDelay(ctx context.Context, command *cobra.Command, cluster bulk.Cluster) error {
-	requestContext, cancel := context.WithTimeout(ctx, cluster.RequestTimeout)
-	defer cancel()
-	delay, err := cluster.Client.GetWriteDelay(requestContext)
-	if err != nil || delay == 0 {
-		return err
+// waitForWriteDelay calls getDelay again after each wait, because another recovery moves the horizon. The delay stays at
+// its upper limit if clocks that were ahead have dated the recovery, although the shards accept IDs after one such wait.
+func waitForWriteDelay(ctx context.Context, output io.Writer, getDelay func(context.Context) (time.Duration, error)) error {
+	const maxFullDelayCount = 2
+	for fullDelayCount := 0; fullDelayCount < maxFullDelayCount; {
+		delay, err := getDelay(ctx)
+		if err != nil || delay == 0 {
+			return err
+		}
+		if fullDelayCount++; delay < wire.MaxWriteIDLead {
+			fullDelayCount = 0
+		}
+		delay += wire.MaxClockSkew
+		fmt.Fprintf(output, "Waiting %v, because the shards refuse new write IDs after a recovery.\n", delay.Round(time.Second))
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(delay):
+		}
 	}
-	delay += wire.MaxClockSkew
-	fmt.Fprintf(command.ErrOrStderr(), "Waiting %v, because the shards refuse new write IDs after a recovery.\n", delay.Round(time.Second))
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(delay):
-		return nil
-	}
+	return nil
 }
