@@ -32,6 +32,16 @@ func TestImportWaitsForTheWriteDelayAfterAWaiver(t *testing.T) {
 	if _, err := c.newClientAt(c.token, 0).Put(t.Context(), "key", []byte("new")); !errors.Is(err, client.ErrWriteIDExpired) || !strings.Contains(err.Error(), "with a new ID from then on") {
 		t.Fatalf("the write returned %v, expected ErrWriteIDExpired with the horizon", err)
 	}
+	horizon := regexp.MustCompile(`refuses write IDs until (\S+Z)`).FindStringSubmatch(c.runCommand("status"))
+	if horizon == nil {
+		t.Fatal("the status does not report the horizon")
+	}
+	c.startCommand(c.token, "status --check").requireExit(t, 2, horizon[0])
+	put := c.startDataCommand(c.token, "put key new")
+	put.requireExit(t, 6, "its ID has expired")
+	if !strings.Contains(put.stderr.String(), "with a new ID from then on") {
+		t.Fatalf("put does not report the horizon: %s", put.stderr.String())
+	}
 	start := startProcess(t, "import", "start", "--endpoints", c.getURL(0), "--token-file", c.writeFile("token", c.token))
 	waitUntil(t, "the import to report its delay", func() bool { return strings.Contains(start.stderr.String(), "refuse new write IDs") })
 }

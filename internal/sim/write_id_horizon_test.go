@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -68,6 +69,24 @@ func TestWritesResumeAtTheReportedHorizon(t *testing.T) {
 	f.RunFor(delay)
 	f.DiscardHistory()
 	f.saveVia(0, f.NewPut(1, inlineSize))
+}
+
+func TestRepeatedPutIsSavedAtOnceAfterAWaiver(t *testing.T) {
+	f := startSpanningFixture(t, 3)
+	first := f.newPutWithoutID(0)
+	f.require(f.sendUnrecordedWrite(0, first) == nil && f.sendUnrecordedWrite(0, f.newPutWithoutID(0)) == nil, "a write failed")
+	f.RunFor(time.Second)
+	f.loseWrites(func() {})
+	var violation error
+	if errWithoutID := f.sendUnrecordedWrite(0, first); errors.Is(errWithoutID, api.ErrWriteIDRequired) {
+		first.Request.ID = f.NewPut(0, inlineSize).Request.ID
+		violation = f.sendUnrecordedWrite(0, first)
+		f.require(violation == nil || errors.Is(violation, api.ErrWriteIDExpired), "the write with a new ID returned %v", violation)
+	} else {
+		f.require(errWithoutID == nil, "the write without an ID returned %v", errWithoutID)
+	}
+	f.DiscardHistory()
+	knownbug.ExpectFailure(t, "bug-waiver-stops-clients-writes", violation)
 }
 
 func TestResetAfterAWaiverOfTheSystemShardOutlastsEveryLead(t *testing.T) {

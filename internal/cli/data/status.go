@@ -126,8 +126,8 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 		return exitError{errors.Join(fmt.Errorf("%d of %d shards are unavailable", status.UnavailableShardCount, len(status.Shards)), checkNodeFormats(status)), checkCritical}
 	case len(status.ListDivergedShards()) > 0:
 		return exitError{fmt.Errorf("replicas of shards %v have diverged", status.ListDivergedShards()), checkCritical}
-	case status.DescribeSuccession() != "":
-		return exitError{errors.New("the cluster is " + status.DescribeSuccession()), checkCritical}
+	case status.DescribeWriteRefusal() != "":
+		return exitError{errors.New("the cluster is " + status.DescribeWriteRefusal()), checkCritical}
 	case status.IsPlacementOmitted:
 		return exitError{adminapi.ErrPlacementOmitted, checkUnknown}
 	case servingErr != nil:
@@ -163,8 +163,8 @@ func printStatus(output io.Writer, status adminapi.ClusterStatus, showsAllShards
 	fmt.Fprintf(table, "Exposure age:\t%s%s\n", qualifier, getExposureAge(status))
 	printMissingCopies(table, status)
 	printReplicaProblems(table, status)
-	if status.DescribeSuccession() != "" {
-		fmt.Fprintf(table, "Cluster:\t%s\n", status.DescribeSuccession())
+	if status.DescribeWriteRefusal() != "" {
+		fmt.Fprintf(table, "Cluster:\t%s\n", status.DescribeWriteRefusal())
 	}
 	if status.IsRelocationPaused {
 		fmt.Fprintln(table, "Relocation:\tpaused")

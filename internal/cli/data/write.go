@@ -183,6 +183,8 @@ func addWriteExitCode(result client.WriteResult, err error) error {
 		return nil
 	case errors.Is(err, client.ErrWriteIDReused):
 		return exitError{fmt.Errorf(`this request changed nothing; "shiftkv resolve" has the outcome of the earlier write %q: %w`, result.WriteID, err), exitUnknown}
+	case errors.Is(err, client.ErrWriteIDExpired):
+		return exitError{fmt.Errorf("the outcome of write %q is unknown, and its ID has expired (read the key): %w", result.WriteID, err), exitUnknown}
 	case result.Outcome == client.OutcomeUnknown:
 		return exitError{fmt.Errorf(`the outcome of write %q is unknown (repeat it with --write-id, or run "shiftkv resolve"): %w`,
 			result.WriteID, err), exitUnknown}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -90,8 +89,7 @@ func (s *session) checkWaivedNodes(ctx context.Context, ids []wire.NodeID) error
 }
 
 func (s *session) reportWriteDelay() {
-	s.reportf("Shards that recover together with shard 0 serve reads at once, but refuse write IDs until about %s.",
-		time.Now().Add(wire.MaxWriteIDLead).UTC().Format(time.RFC3339))
+	s.reportf(`Shards that recover together with shard 0 serve reads at once, but refuse write IDs until 5 minutes after that. "shiftkv status" shows the time.`)
 }
 
 func (s *session) recoverWithoutNodes(ctx context.Context, ids []wire.NodeID) error {

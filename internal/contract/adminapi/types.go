@@ -51,6 +51,8 @@ type ClusterStatus struct {
 	AwaitsRetirement bool   `json:"awaits_retirement,omitempty"`
 	IsFrozen         bool   `json:"is_frozen,omitempty"`
 	SuccessorID      string `json:"successor_id,omitempty"`
+	// WriteIDHorizon is set while a shard refuses the write IDs of correct clocks after a recovery, and is the end of that.
+	WriteIDHorizon time.Time `json:"write_id_horizon,omitzero"`
 	// IsPlacementOmitted means that no shard lists its members: the token has a prefix, or the system shard is unavailable.
 	IsPlacementOmitted bool `json:"is_placement_omitted,omitempty"`
 	// AbsentNodes have not answered for many epochs, so other nodes replace their copies.
@@ -90,6 +92,14 @@ func (status ClusterStatus) OmitLostShards(lostShards []wire.ShardID) ClusterSta
 	})
 	status.UnavailableShardCount -= shardCount - len(status.Shards)
 	return status
+}
+
+// DescribeWriteRefusal says why the cluster refuses the writes of clients, or returns "".
+func (status ClusterStatus) DescribeWriteRefusal() string {
+	if description := status.DescribeSuccession(); description != "" || status.WriteIDHorizon.IsZero() {
+		return description
+	}
+	return "recovering from a possible loss, and refuses write IDs until " + api.FormatHorizon(status.WriteIDHorizon)
 }
 
 // DescribeRotationError says whether groups still rotate if fewer nodes are active than a new group needs, and otherwise returns "".
@@ -150,6 +160,8 @@ type ShardStatus struct {
 	IsFull bool `json:"is_full,omitempty"`
 	// ExpiresCurrentIDs means that the shard refuses every write, because most clocks were ahead.
 	ExpiresCurrentIDs bool `json:"expires_current_ids,omitempty"`
+	// WriteIDFloor is the time below which the shard has expired every write ID.
+	WriteIDFloor wire.Timestamp `json:"-"`
 	// HasDrainingPredecessor means that the group may still need its state from a draining node.
 	HasDrainingPredecessor bool `json:"has_draining_predecessor,omitempty"`
 	// RotationVersion and RelayoutVersion reach those of Settings once the shard has completed these requests.

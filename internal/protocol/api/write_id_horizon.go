@@ -19,7 +19,12 @@ func NewExpiryError(horizon wire.Timestamp) error {
 }
 
 func (e *HorizonError) Error() string {
-	return fmt.Sprintf("a recovery may have lost the results of the write IDs before %s: send the write with a new ID from then on", e.Horizon.ToTime().UTC().Format(time.RFC3339))
+	return fmt.Sprintf("a recovery may have lost the results of the write IDs before %s: send the write with a new ID from then on", FormatHorizon(e.Horizon.ToTime()))
+}
+
+// FormatHorizon rounds horizon up to a second, so that the shards accept an ID of the printed time.
+func FormatHorizon(horizon time.Time) string {
+	return horizon.Add(time.Second - 1).UTC().Format(time.RFC3339)
 }
 
 func (e *HorizonError) Unwrap() error { return ErrWriteIDExpired }

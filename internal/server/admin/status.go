@@ -81,6 +81,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 	visitShards(0, node.ShardCount, func(shard wire.ShardID) { status.Shards[shard] = s.getShardStatus(queryContext, shard) })
 	s.diagnoseUnavailableShards(ctx, &status)
 	markRestoringShards(&status, catalog.Restore)
+	status.WriteIDHorizon = getWriteIDHorizon(node, status.Shards[1:])
 	for index, shard := range status.Shards {
 		status.ActiveFormat = max(status.ActiveFormat, shard.Format)
 		if !shard.IsAvailable {
@@ -93,6 +94,19 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 		}
 	}
 	return status, nil
+}
+
+// getWriteIDHorizon returns the zero time unless one of dataShards still refuses the IDs of correct clocks. The floors
+// bound the node's estimate, as in index.State.GetWriteIDHorizon.
+func getWriteIDHorizon(node api.NodeStatus, dataShards []adminapi.ShardStatus) time.Time {
+	var horizon wire.Timestamp
+	for _, shard := range dataShards {
+		horizon = max(horizon, min(node.WriteIDHorizon, shard.WriteIDFloor.Add(wire.MaxWriteIDLead)))
+	}
+	if horizon <= node.Time {
+		return time.Time{}
+	}
+	return convertTimestamp(horizon)
 }
 
 func (s *Service) getShardStatus(ctx context.Context, shard wire.ShardID) adminapi.ShardStatus {
@@ -130,6 +144,7 @@ func (s *Service) getShardStatus(ctx context.Context, shard wire.ShardID) admina
 		RollbackLimit:          status.RollbackLimit,
 		DivergedEpoch:          status.DivergedEpoch,
 		ExpiresCurrentIDs:      status.ExpiresCurrentIDs,
+		WriteIDFloor:           status.WriteIDFloor,
 		IsFull:                 status.IsFull,
 		HasDrainingPredecessor: status.HasDrainingPredecessor,
 		Copies:                 adminapi.CopySummary(status.Copies),

@@ -204,7 +204,7 @@ function decodeResult({ request, reply }: CompletedAttempt): Result | undefined 
   }
   if (fields.outcome === "expired") {
     const error = new ShiftKVError("write-id-expired", "the write ID is older than the results that the shard keeps");
-    return { outcome: "unknown", error };
+    return { outcome: "unknown", error: reply.error ?? error };
   }
   return undefined;
 }

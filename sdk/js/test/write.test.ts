@@ -99,6 +99,13 @@ const outcomeCases: OutcomeCase[] = [
   },
 ];
 
+test("the error of an expired ID has the node's description", async (t) => {
+  const { client, runUntilSettled } = createFakeNetwork(t, () =>
+    createProblemResponse(410, "write-id-expired", "expired"),
+  );
+  await assert.rejects(runUntilSettled(client.put("key", "value")), { message: /HTTP 410/ });
+});
+
 for (const { name, writes, resolve = dropRequest, options, expected } of outcomeCases) {
   test(`the outcome is ${expected.outcome} if ${name}`, async (t) => {
     const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ method }, index) =>

@@ -63,6 +63,17 @@ class ScriptedNodeTest(unittest.TestCase):
         binding = client._binding
         binding.fetch_reply(Attempt(binding.cluster.endpoints[index], OLD_ID, None), Request("GET", "/v1/kv?key=a"))
 
+    def test_error_of_an_expired_id_has_the_detail(self) -> None:
+        def expire_write(exchange: Exchange) -> Response:
+            problem_type = "urn:shiftkv:problem:write-id-expired"
+            fields = {"type": problem_type, "outcome": "expired", "detail": "before 2027-01-10T12:05:00Z"}
+            body = json.dumps(fields | {"write_id": exchange.headers.get("Idempotency-Key")}).encode()
+            headers = PREDECESSOR(exchange).headers | {"Shiftkv-Problem": problem_type, "Shiftkv-Size": str(len(body))}
+            return Response(410, headers, body)
+
+        with self.assertRaisesRegex(ShiftKVError, "2027-01-10T12:05:00Z"):
+            create_client([self.start_node(expire_write)]).put("a", b"value")
+
     def test_plain_url_outlasts_a_move_and_a_restart(self) -> None:
         for self.target in (SUCCESSOR, RETIRED):
             urls = [self.start_node(lambda exchange: self.target(exchange))]

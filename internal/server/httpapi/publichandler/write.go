@@ -145,7 +145,7 @@ func getUnknownOutcomeProblem(err error) *publicapi.Problem {
 	const format = "%v, and this one may be a proxy's copy of it; %s"
 	switch {
 	case errors.Is(err, api.ErrWriteIDRequired):
-		return publicapi.ErrWriteIDRequired.WithDetail(format, api.ErrWriteIDRequired, writeIDAdvice)
+		return publicapi.ErrWriteIDRequired.WithDetail(format, api.ErrWriteIDRequired, "add the condition If-Match with the key's version, or "+writeIDAdvice)
 	case errors.Is(err, api.ErrPreconditionFailed):
 		return publicapi.ErrPreconditionFailed.WithDetail(format, api.ErrWriteIDRequired, writeIDAdvice)
 	case errors.Is(err, api.ErrShardFull), errors.Is(err, api.ErrDiskFull), errors.Is(err, api.ErrRestoring), errors.Is(err, api.ErrFrozen):

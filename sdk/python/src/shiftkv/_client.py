@@ -184,7 +184,8 @@ def decode_outcome(reply: Reply, write_id: str) -> int | None:
     if outcome == "saved":
         return parse_integer(str(fields.get("version"))) or None
     if outcome == "expired":
-        raise WriteUnknownError("write-id-expired", "the shard no longer has the result: read the key", write_id)
+        reason = reply.error.message if reply.error else "the shard no longer has the result"
+        raise WriteUnknownError("write-id-expired", f"{reason}; read the key for this write's outcome", write_id)
     error = reply.error or ShiftKVError("write-cancelled", "the write ID was resolved as failed")
     if outcome != "failed" or error.code == "write-id-reused":
         return None
