@@ -89,6 +89,22 @@ func TestRepeatedPutIsSavedAtOnceAfterAWaiver(t *testing.T) {
 	knownbug.ExpectFailure(t, "bug-waiver-stops-clients-writes", violation)
 }
 
+func TestSalvageAfterAWaiverCoversTheLostWriteIDs(t *testing.T) {
+	f := startSpanningFixture(t, 3)
+	var lostTime wire.Timestamp
+	f.loseWrites(func() {
+		cancelled := f.NewPut(1, inlineSize)
+		lostTime = wire.NewTimestamp(f.GetWallTime().Add(wire.MaxWriteIDLead - time.Second))
+		cancelled.Request.ID = cancelled.Request.ID.WithTimestamp(lostTime)
+		result, err := f.Resolve(1, cancelled)
+		f.require(err == nil && result.Outcome == api.OutcomeFailed, "Resolve returned %+v and %v", result, err)
+	})
+	page, err := callNode(f, 0, func(operations api.Operations, done func(api.SurvivorScanResult, error)) {
+		operations.ScanSurvivors(api.SurvivorScanRequest{ScanID: 1, Shard: dataShard, LostNodes: []wire.NodeID{2}}, done)
+	})
+	f.require(err == nil && page.NewestWriteTime >= lostTime, "the scan returned the newest write time %d and %v, expected at least %d", page.NewestWriteTime, err, lostTime)
+}
+
 func TestResetAfterAWaiverOfTheSystemShardOutlastsEveryLead(t *testing.T) {
 	s, others := startDisjointGroups(t, 1)
 	s.via = others[0]

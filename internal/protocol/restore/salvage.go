@@ -116,7 +116,7 @@ func (step *survivorScanStep) readState(state *survivorState, err error) {
 		if page.NextStart == "" {
 			page.UndecidedRanges = wire.MergeKeyRanges(listUndecidedRanges(s.directory, state.Source), math.MaxInt)
 		}
-		page.Version, page.DrawnAt, page.NewestWriteTime = view.Version, state.Source.DrawnAt, state.GetNewestWriteTime(s.endpoint.GetRecordedTime(), s.endpoint.GetTimeBounds().Upper)
+		page.Version, page.DrawnAt, page.NewestWriteTime = view.Version, state.Source.DrawnAt, s.store.GetNewestWriteTime(state.State)
 		keepsRecords := view.Salvage != nil && view.Salvage.KeepsRecords
 		page.LacksRestoredKeys = view.IsRestoring && !keepsRecords || state.Source.PrecedesRestore(restore.ImportedGeneration)
 		page.IsDiverged = s.store.IsClosedByDivergence(state.State)

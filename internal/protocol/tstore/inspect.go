@@ -54,8 +54,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		status.SegmentCount = state.GetChangeLog().GetSegmentCount()
 		status.SetNextFormatFields(&state.Metadata)
 		status.ExpiresCurrentIDs = status.WriteIDFloor > s.endpoint.GetTimeBounds().Upper.Add(2*wire.MaxClockSkew)
-		status.NewestWriteTime = state.GetNewestWriteTime(s.endpoint.GetRecordedTime(), s.endpoint.GetTimeBounds().Upper)
-		status.NewestWriteTime = max(status.NewestWriteTime, min(state.GetWriteIDHorizon(), s.directory.Catalog.GetWriteIDHorizon()))
+		status.NewestWriteTime = s.GetNewestWriteTime(state)
 		status.RollbackLimit, status.NeedsSalvage = g.quorums.RollbackLimit, state.NeedsSalvage()
 		status.DivergedEpoch = s.divergences.getUnacknowledgedEpoch(state)
 		if status.HasLeader {
@@ -70,6 +69,12 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 			caller.Reply(status)
 		})
 	})
+}
+
+// GetNewestWriteTime returns the latest time in a client's ID that state, or a history that it has replaced, may have decided.
+func (s *Store) GetNewestWriteTime(state *index.State) wire.Timestamp {
+	horizon := min(state.GetWriteIDHorizon(), s.directory.Catalog.GetWriteIDHorizon())
+	return max(horizon, state.GetNewestWriteTime(s.endpoint.GetRecordedTime(), s.endpoint.GetTimeBounds().Upper))
 }
 
 // describePlacements sets the fields of status that follow from the draw of the group and the objects of its state.
