@@ -1,6 +1,6 @@
 # A block on slow machines starts a storm of refusals and retries
 
-**Open on a network that is half full. Found by** a run of 4,096 real nodes at `9634a063`, on machines that were 70% busy and lost 14% of their time to their hosts.
+**Fixed at the design's load; open after a stall. Found by** a run of 4,096 real nodes at `9634a063`, on machines that were 70% busy and lost 14% of their time to their hosts.
 
 Reads had a median of 85 ms and a p99 of 450 ms. After a tenth of the nodes were blocked, the median rose to 450 ms, and for 40 s up to 10% of the warm reads missed 2 s,
 against at most 3% of the cold ones. A generator's new connections rose from 330 to 1,850 a second. Later, the kill of 21 nodes started a storm that lasted for minutes.
@@ -56,10 +56,18 @@ Neither was kept. A fix needs nodes that send no more packets while all peers ar
 The simulator reproduced the storm with the real code. [retry-storm.md](retry-storm.md) has the causes in the nodes, and [clients-in-a-congestion.md](clients-in-a-congestion.md) those in the clients.
 The next run of 4,096 real nodes [had no storm](full-scale.md#119ea528-no-storm-and-invalid).
 
+## Fixed: the triggers on a network that is half full
+
+Such a cluster still collapsed, in the simulator and in [some runs](release-runs.md#the-failure-of-insider-slow-links) of `insider-slow-links.yaml`. Its own bursts started that:
+[relocations, offloads, states and pages](bulk-window.md), and [a leader's appends](write-fan-out.md). [Barriers](barrier-budget.md) and [the clients' duplicates](bug-clients-fill-shared-link.md) cost less too. [The runs](busy-links.md) have the result.
+
 ## Open
 
-A cluster whose normal load needs about half of the packet rate of its hosts still collapses, in the simulator and in [some runs](release-runs.md#the-failure-of-insider-slow-links) of `insider-slow-links.yaml`. Once many reads pass 800 ms, the clients' retries and
-their new connections alone fill the queues. A refusal saves little there: with its connection it costs 10 packets, and an answer about 17.
+Once many reads pass 800 ms for another reason, the clients' retries and their new connections alone fill the queues. A refusal saves little there: with its connection it costs 10 packets, and an answer about 17.
+Stalls of the whole machine of 260 and 530 ms started storms of 10 and 20 s, before the changes of the barriers and the clients. In the simulator, the step from fast hosts to slow ones misses up to 1,300 reads on some seeds.
+
+The read limit adds to that. It is 3 plus the answers of its target latency, which falls to 300 ms with the refusals. Where a read takes longer at any load, the limit falls to its minimum, although no refusal makes a read faster.
+Every more lenient limit [made an overload of the processors worse](overload-report.md#variants).
 
 **Tests.** `TestBlockOnSlowMachinesCausesNoRetryStorm` passes with `slow-reads`, and `busy-network` is an expected failure. The fix of the declined hedge has
 `TestBlockedReadWithoutRetryBudgetIsAnsweredByTheNodeThatDeclinedItsHedge`, and a trace that both clients run.
