@@ -62,7 +62,7 @@ func (w *bulkWindow) getPause() time.Duration {
 	if !w.isDeferrable {
 		return 0
 	}
-	delay := float64(max(0, w.endpoint.RoundTrip.commonDelay.roundTrip-w.endpoint.getUncongestedExcess()))
+	delay := float64(max(0, w.endpoint.RoundTrip.commonDelay.roundTrip-w.endpoint.getUnavoidableExcess()))
 	return time.Duration(min(delay*delay/float64(bulkPauseScale), float64(maxBulkPause)))
 }
 
@@ -92,7 +92,7 @@ func (w *bulkWindow) recordRoundTrip(peer wire.NodeID, roundTrip time.Duration) 
 	if peer != e.Self {
 		e.observeRoundTrip(peer, roundTrip)
 	}
-	delay := max(0, roundTrip-e.RoundTrip.GetDistance(peer)-e.getUncongestedExcess())
+	delay := max(0, roundTrip-e.RoundTrip.GetDistance(peer)-e.getUnavoidableExcess())
 	if !w.isDeferrable && (size == minBulkWindowSize || delay < w.baseDelay) {
 		w.baseDelay = delay
 	}

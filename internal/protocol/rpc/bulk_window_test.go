@@ -92,7 +92,7 @@ func TestBulkWindowGrowsOnAFastLink(t *testing.T) {
 	}
 }
 
-func TestOnlyMaintenanceYieldsToALongerRoute(t *testing.T) {
+func TestOnlyMaintenanceYieldsToANewDelay(t *testing.T) {
 	const messageCount = 120
 	for class, expectsAll := range map[wire.Class]bool{wire.ClassWrite: true, wire.ClassMaintenance: false} {
 		n := newBulkNetwork(t, 1e6)
@@ -101,6 +101,19 @@ func TestOnlyMaintenanceYieldsToALongerRoute(t *testing.T) {
 		if n.RunFor(2 * time.Second); (len(n.sent) == messageCount) != expectsAll {
 			t.Errorf("class %d: %d of %d messages left in 2 s, and expectsAll is %t", class, len(n.sent), messageCount, expectsAll)
 		}
+	}
+}
+
+func TestMaintenanceStopsYieldingToALastingDelay(t *testing.T) {
+	const messageCount = 120
+	n := newBulkNetwork(t, 1e6)
+	n.Network.Conditions.Latency = simenv.Latency{Min: 20 * time.Millisecond, Max: 50 * time.Millisecond}
+	for endAt := n.Now() + 3*routeDelayPeriod; n.Now() < endAt; {
+		n.measureRoundTrip()
+	}
+	n.sendBurst(wire.ClassMaintenance, messageCount)
+	if n.RunFor(2 * time.Second); len(n.sent) != messageCount || n.client.GetAvoidableDelay() > MaxBulkQueueDelay {
+		t.Errorf("%d messages left in 2 s, and GetAvoidableDelay is %v; expected %d, and no delay", len(n.sent), n.client.GetAvoidableDelay(), messageCount)
 	}
 }
 

@@ -57,9 +57,10 @@ func (e *Endpoint) GetQueueAllowance() time.Duration {
 }
 
 func (e *Endpoint) getUncongestedExcess() time.Duration {
-	base := e.RoundTrip.Excess.GetBase()
-	return base + min(base, maxJitter)
+	return addJitter(e.RoundTrip.Excess.GetBase())
 }
+
+func addJitter(base time.Duration) time.Duration { return base + min(base, maxJitter) }
 
 // ObservePeriodicRoundTrip adds a sample that is taken about once a second. It may halve the queue delay, so a node
 // with few other samples forgets a congestion within seconds.

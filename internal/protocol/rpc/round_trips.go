@@ -23,6 +23,7 @@ type RoundTrips struct {
 
 	self        wire.NodeID
 	commonDelay commonDelayEstimator
+	routeDelay  routeDelayEstimator
 	jitter      jitterEstimator
 	// roster is sorted by ID.
 	roster []wire.Node
@@ -225,6 +226,7 @@ func (r *RoundTrips) addSample(now time.Duration, peer wire.NodeID, sample time.
 		excess := sample - state.distance
 		r.Excess.Observe(excess)
 		r.commonDelay.addSample(peer, now-sample, excess)
+		r.routeDelay.addSample(now, excess)
 	}
 	return state
 }
