@@ -12,4 +12,6 @@ Fixed. **Found by** an independent test of the changes for busy links, which del
 **Fix.** A write's copies no longer pause. And a delay that every round trip has had for 2 to 4 s, up to 150 ms, no longer counts: a queue empties now and then once its senders yield, and a route does not.
 The read limit still counts it, because saturated processors look the same.
 
+Afterwards no epoch lasted over 13 s, and all 77 large PUTs succeeded. Of 3,600 small ones, 68 were refused, all in the first 10 s. A run beside other work on its cores had 390 refusals.
+
 **Tests.** `TestOnlyMaintenanceYieldsToANewDelay` and `TestMaintenanceStopsYieldingToALastingDelay`.

@@ -77,7 +77,8 @@ func (e *Endpoint) countPeersOfSilentZone(isLost map[wire.NodeID]bool) (maxCount
 }
 
 // checkHealth pings random peers. The peers that requests go to are a biased sample: a shard that is down attracts
-// hedges to all of its members. It takes two failed checks, because one sample in about 100 has too many nodes that are down.
+// hedges to all of its members. It takes two failed checks, because one sample in about 100 has too many nodes that are down,
+// or one in which most peers are silent.
 func (e *Endpoint) checkHealth(hasFailedBefore bool) {
 	e.Counters.HealthChecks++
 	hasReplied := map[wire.NodeID]bool{}
@@ -90,7 +91,7 @@ func (e *Endpoint) checkHealth(hasFailedBefore bool) {
 		switch {
 		case !e.hasExcessiveLoss(isLost):
 			e.health.impairedUntil = 0
-		case hasFailedBefore:
+		case hasFailedBefore || 2*len(hasReplied) < len(sample):
 			// A further check could only confirm this one. The windows show when the losses end.
 			e.health.impairedUntil = e.Clock.Now() + impairedDuration
 			e.health.nextCheckAt = e.health.impairedUntil - minCheckInterval - e.getLossTimeout()

@@ -121,7 +121,8 @@ func (g *group) findActiveMembers(done func([]wire.NodeID)) {
 		return isComplete
 	}
 	race.RunRound = func(int) {
-		if finishIfComplete() {
+		// A stalled member has the earlier requests in its queue.
+		if finishIfComplete() || g.endpoint.Clock.Now() >= earlyDeadline {
 			return
 		}
 		for _, node := range excludeNodes(g.nodes, active...) {
