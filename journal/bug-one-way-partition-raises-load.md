@@ -6,4 +6,4 @@ The idle test of that fault had 4.11 times, against 4. In that draw one shard se
 The absolute load had not risen: at `e1b54227` and after the changes for busy links, the onset had 295 to 334 and 296 to 342 messages a second on 28 other seeds. But barriers had lowered the healthy load from 280 to 267.
 
 **Fix.** A node confirmed its own impairment with a second survey even if most peers had left the first unanswered. It now skips that, which saves the survey and limits its reads sooner: 307 messages instead of 357.
-And [the longer wait of a status](bug-stall-reports-degraded-shard.md) repeats no request. The idle test still has little room in such a draw.
+Members whose lease has expired poll the roster half as often, and [the longer wait of a status](bug-stall-reports-degraded-shard.md) repeats no request.

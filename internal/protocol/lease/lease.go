@@ -31,6 +31,8 @@ const (
 	demandDuration = 5 * time.Second
 	// While no group needs the expired leases, the cluster starts one poll of the roster in idlePollDivisor renewalIntervals.
 	idlePollDivisor = 4
+	// While one does, its members poll at 1/expiredPollDivisor of the urgent rate.
+	expiredPollDivisor = 2
 )
 
 // Hooks connects the system shard and the refill.
@@ -160,11 +162,23 @@ func (l *Lease) StartRenewals() {
 	if len(nodes) > 0 {
 		if peer := nodes[l.endpoint.Random.IntN(len(nodes))].ID; peer != l.endpoint.Self {
 			l.renewFromPeer(peer)
-		} else if isUrgent || remaining == 0 && l.endpoint.Random.IntN(idlePollDivisor) == 0 {
+		} else if l.drawPoll(isUrgent, remaining) {
 			l.renewFromRoster()
 		}
 	}
 	l.renewalTimer = l.endpoint.Clock.RunAfter(interval, l.StartRenewals)
+}
+
+// drawPoll reports whether a node that has drawn itself polls the roster. Once a lease of the current roster has expired, every
+// poll of its second half has failed, so a further one probably fails too.
+func (l *Lease) drawPoll(isUrgent bool, remaining time.Duration) bool {
+	switch {
+	case !isUrgent:
+		return remaining == 0 && l.endpoint.Random.IntN(idlePollDivisor) == 0
+	case remaining == 0 && l.proofVersion != 0 && l.hasCurrentRoster():
+		return l.endpoint.Random.IntN(expiredPollDivisor) == 0
+	}
+	return true
 }
 
 func (l *Lease) isCatalogCurrent(reply *wire.LeaseReply) bool {
