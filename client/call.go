@@ -248,7 +248,7 @@ func (call *call) recordAnswer(answer *reply) {
 }
 
 func (call *call) recordFailure(failure *reply) {
-	if failure.isAborted() || errors.Is(failure.networkError, errDuplicateConnection) {
+	if failure.isAborted() {
 		return
 	}
 	// An explanation from a node is more useful to the caller than a later network error.

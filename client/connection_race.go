@@ -2,15 +2,12 @@ package client
 
 import (
 	"context"
-	"errors"
 	"net"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/calltrace"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 )
-
-var errDuplicateConnection = errors.New("another connection of the call has just opened")
 
 // connectionRace opens the connection of one attempt. If its node has not accepted it within hedging.ConnectionRaceDelay, further
 // nodes are dialed. Only the first that accepts gets the TLS handshake and the request.
@@ -20,9 +17,7 @@ type connectionRace struct {
 	timeout time.Duration
 	results chan dialResult
 	// client.mutex guards the remaining fields. winner is nil until a TCP connection has opened.
-	winner *endpoint
-	// isDuplicate is set if the policy needs no request on the winner's connection.
-	isDuplicate bool
+	winner      *endpoint
 	cancelDials map[*endpoint]context.CancelFunc
 }
 
@@ -62,9 +57,6 @@ func (call *call) openConnection(first *endpoint, attempt *reply, timeout time.D
 		case result := <-race.results:
 			mutex.Lock()
 			isWinner := result.endpoint == race.winner
-			if isWinner && race.isDuplicate {
-				result.err = errDuplicateConnection
-			}
 			mutex.Unlock()
 			if pendingCount--; isWinner || pendingCount == 0 {
 				return result
@@ -102,18 +94,20 @@ func (race *connectionRace) startDial(endpoint *endpoint, cause calltrace.DialCa
 	}()
 }
 
-// claimAttempt reports whether endpoint is the first whose TCP connection has opened, and that connection is needed.
+// claimAttempt reports whether endpoint is the first whose TCP connection has opened.
 func (race *connectionRace) claimAttempt(endpoint *endpoint) bool {
 	call, client := race.call, race.call.client
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	if race.winner != nil {
-		return race.winner == endpoint && !race.isDuplicate
+		return race.winner == endpoint
 	}
 	race.winner, race.attempt.endpoint = endpoint, endpoint
 	race.cancelLosingDials()
-	race.isDuplicate = call.isCurrentAttempt(race.attempt) && !call.policy.RecordConnection(race.attempt.index, endpoint.url, client.getTime())
-	return !race.isDuplicate
+	if call.isCurrentAttempt(race.attempt) {
+		call.policy.RecordConnection(race.attempt.index, endpoint.url, client.getTime())
+	}
+	return true
 }
 
 // cancelLosingDials needs client.mutex.

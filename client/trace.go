@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/calltrace"
@@ -33,7 +32,7 @@ func (call *call) getResult(attempt *reply) calltrace.Result {
 	switch {
 	case attempt == call.answer:
 		return calltrace.ResultAnswered
-	case !attempt.isAccepted || isTimeout(attempt.networkError) || errors.Is(attempt.networkError, errDuplicateConnection):
+	case !attempt.isAccepted || isTimeout(attempt.networkError):
 		if attempt.hasConnection.Load() {
 			return calltrace.ResultSilent
 		}

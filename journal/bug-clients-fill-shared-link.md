@@ -1,6 +1,8 @@
 # Readers keep a shared link full
 
-Shortened, not ended. **Found by** an independent test of the limits, which counted the packets of `insider-slow-links.yaml`.
+Open. **The rule below [was removed](bug-slow-period-misses-blocked-reads.md)**, except for the SYNs of ended calls, so the figures under "After" are not those of today's clients.
+
+**Found by** an independent test of the limits, which counted the packets of `insider-slow-links.yaml`.
 
 **Symptom.** After a brief stall or surge, a link that many readers share stayed full for 15 to 25 s, although their reads need half of it. An answer cost about 65 packets instead of 13.
 
@@ -76,5 +78,5 @@ With only the nodes' links full, it missed 22,525 in such a disturbed run, again
 **A storm starts as easily as before.** A stall of 200 ms at 55% started one on 5 of 8 seeds before, and on 3 to 6 with each variant. A client learns of a queue one round trip after its first slow read, and its first hedge is due long before.
 That hedge alone doubles the packets: with at most two attempts and no racer, a stall of 400 ms at 55% still missed 496 reads, and with one attempt none. Even at 35%, that stall causes misses.
 
-**Tests.** `TestReadersBehindOneLinkRecoverFromItsQueue`, `TestReadBehindAQueueSendsOneRequest`, `TestNoDialRepeatsItsSYNAfterTheEndOfItsRead`, and the last three traces, which JavaScript shares.
-`TestBriefStallOfASharedLinkCausesNoMiss` is an expected failure.
+**Tests.** `TestNoDialRepeatsItsSYNAfterTheEndOfItsRead`.
+`TestBriefStallOfASharedLinkCausesNoMiss` and `TestReadersBehindOneLinkRecoverFromItsQueue` are expected failures.

@@ -59,7 +59,7 @@ The next run of 4,096 real nodes [had no storm](full-scale.md#119ea528-no-storm-
 ## Fixed: the triggers on a network that is half full
 
 Such a cluster still collapsed, in the simulator and in [some runs](release-runs.md#the-failure-of-insider-slow-links) of `insider-slow-links.yaml`. Its own bursts started that:
-[relocations, offloads, states and pages](bulk-window.md), and [a leader's appends](write-fan-out.md). [Barriers](barrier-budget.md) and [the clients' duplicates](bug-clients-fill-shared-link.md) cost less too. [The runs](busy-links.md) have the result.
+[relocations, offloads, states and pages](bulk-window.md), and [a leader's appends](write-fan-out.md). [Barriers](barrier-budget.md) and [the clients' duplicates](bug-clients-fill-shared-link.md) cost less too, but most of the clients' rule [was removed later](bug-slow-period-misses-blocked-reads.md). [The runs](busy-links.md) have the result.
 
 ## Open
 

@@ -455,4 +455,6 @@ Pausing the test for 1.1 s at a time reproduces it, and five runs without pauses
 |---|---|---|
 | `TestRefusedReadsMakeFewAttemptsUntilTheClientHasBeenIdle`, and its JavaScript equivalent | The first read makes 15 attempts instead of 13. The later counts are unchanged. | [It has two more free attempts.](bug-retry-budget-starves-reads.md) |
 | `TestBlockedReadWithoutRetryBudgetIsAnsweredByTheNodeThatDeclinedItsHedge` | Its client's last call had no answer. | Only such a client still has a single free retry, which the test is about. |
+| `TestReadersBehindOneLinkRecoverFromItsQueue` | An expected failure, with the same cases and limit | [The slow period is gone.](bug-slow-period-misses-blocked-reads.md) |
+| `TestReadBehindAQueueSendsOneRequest`, and three traces of slow periods | Deleted. One new trace has a hedge after slow answers and a timeout. | They asserted the removed rule. |
 | `TestZoneAtItsSocketLimitFailsFurtherDials` | Deleted | [The limit is gone.](zone-loss.md#without-the-limit-on-sockets) |

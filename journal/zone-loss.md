@@ -67,7 +67,7 @@ That limit and the separate process came together, so **the run does not show th
 ## Without the limit on sockets
 
 The harness no longer limits a returning zone's clients. Most of their backlog was the client's own: a dial went on for 3 s after its read had ended, and every connection that opened carried a request.
-The Go client now [does neither](bug-clients-fill-shared-link.md). The nodes' work at a return is unchanged.
+The Go client of these runs [did neither](bug-clients-fill-shared-link.md). The second rule [was removed](bug-slow-period-misses-blocked-reads.md) after them. The nodes' work at a return is unchanged.
 
 | `zone-loss` without the limit | SYNs a second at the three returns | Missed reads elsewhere | Slowest write | Generator lag |
 |---|---|---|---|---|

@@ -84,7 +84,7 @@ func (h *hostFrontend) sendSYN(node wire.NodeID, timeout time.Duration, isFinish
 }
 
 // sendAttempt calls onConnect if it opens a connection. It sends no request after the read has finished.
-func (h *hostFrontend) sendAttempt(app *readerApp, node wire.NodeID, kind hedging.AttemptKind, isFinished *bool, onConnect func() (isNeeded bool), read readFunction, done func(api.ReadResult, error)) {
+func (h *hostFrontend) sendAttempt(app *readerApp, node wire.NodeID, kind hedging.AttemptKind, isFinished *bool, onConnect func(), read readFunction, done func(api.ReadResult, error)) {
 	link := appLink{app, node}
 	releaseConnection := func() { h.idleCounts[link]++ }
 	sendRequest := func() {
@@ -106,9 +106,9 @@ func (h *hostFrontend) sendAttempt(app *readerApp, node wire.NodeID, kind hedgin
 	h.counts.connections++
 	h.sendSYN(node, connectTimeout, isFinished, func() {
 		h.sendSegments(node, connectionPacketCount-1, connectTimeout, isFinished, func() {
-			if isNeeded := onConnect(); *isFinished {
+			if onConnect(); *isFinished {
 				releaseConnection()
-			} else if isNeeded {
+			} else {
 				sendRequest()
 			}
 		})

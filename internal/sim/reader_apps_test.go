@@ -112,11 +112,12 @@ func (f *fixture) sendAppRead(app *readerApp, read appRead, done func(time.Durat
 			if read.frontend == nil {
 				sim.StartCall(f.Cluster, wire.NodeID(node), sendRead, handleResponse)
 			} else {
-				read.frontend.sendAttempt(app, wire.NodeID(node), kind, &isDone, func() bool {
+				read.frontend.sendAttempt(app, wire.NodeID(node), kind, &isDone, func() {
 					if isDone {
 						app.selector.RecordLateContact(name, &app.class, f.Now())
+					} else {
+						call.RecordConnection(index, name, f.Now())
 					}
-					return isDone || call.RecordConnection(index, name, f.Now())
 				}, sendRead, handleResponse)
 			}
 		}

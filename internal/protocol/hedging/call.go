@@ -14,8 +14,8 @@ const (
 	maxImmediateRetries = 3
 	// lastEarlyRound ends at twice the maximum delay, however long the rounds before it were.
 	lastEarlyRound = 2
-	// These rounds have several attempts. The last is also a read's last before 2 s.
-	firstWideRound, lastWideRound = 4, 5
+	// firstWideRound is the first round with several attempts.
+	firstWideRound = 4
 	// From maxQueueScore on, a round has one attempt. Wide rounds are for silent nodes, and would only lengthen a queue. Each sign
 	// of a queue scores by how rarely an attack on a few nodes causes it.
 	maxQueueScore                                                                             = 3
@@ -47,11 +47,9 @@ type Call struct {
 	// hasError is set once a node has failed the request, which was for shard.
 	hasError bool
 	shard    int
+	hasRaced bool
 	// hasOverloadReport is set once a node has reported an overload of the cluster to this call.
 	hasOverloadReport bool
-	// racers has the further nodes that the call has dialed at racedAt.
-	racers  []string
-	racedAt time.Duration
 	// duplicateSize is the call's part of uplink.duplicateSize.
 	duplicateSize int
 	// comparisonCount is the number of hedges that slow downloads have caused. isComparing is its part of Class.isComparingDownloads.
@@ -73,10 +71,8 @@ type attempt struct {
 	node                string
 	kind                AttemptKind
 	startedAt, failedAt time.Duration
-	// connectedAt is zero unless the owner has reported a new connection.
-	connectedAt time.Duration
-	isFailed    bool
-	// isDeclined marks a duplicate whose node is reachable, and has done no work for it.
+	isFailed            bool
+	// isDeclined marks an early hedge whose node is reachable, and has done no work for it.
 	isDeclined bool
 	// isScored is set once the attempt can no longer count against node.
 	isScored bool
@@ -108,7 +104,7 @@ func (c *Call) StartAttempt(now time.Duration) (node string, isDue bool) {
 		return "", false
 	}
 	c.advanceRound(now)
-	if !c.hasFreeAttempt && !c.isBehindSchedule() && !c.needsSearch(now) {
+	if !c.hasFreeAttempt && !c.isBehindSchedule() {
 		return "", false
 	}
 	kind := c.getNextKind()
@@ -179,10 +175,6 @@ func (c *Call) Finish(now time.Duration) {
 		class.wakeWaiters(now, 1)
 	} else if class.withholdsFirstAttempts {
 		class.throttle.recordTimeout(c.createdAt, now, isOverdue)
-		if now < class.slowPeriod.until && c.hasOverdueAttempt(now) {
-			class.slowPeriod.hasTimeout = true
-			c.addSilentNodes(now)
-		}
 	}
 	// A timeout below the hedge delay ends no round, and would otherwise keep the client at an unresponsive node.
 	for _, pending := range c.attempts {

@@ -26,7 +26,6 @@ type Class struct {
 	// No early hedge starts before slowUntil.
 	backoffUntil, slowUntil time.Duration
 	lastLatency             time.Duration
-	slowPeriod              slowPeriod
 
 	// hasUnansweredCall is set if the last call to end had neither an answer nor an error.
 	hasUnansweredCall bool

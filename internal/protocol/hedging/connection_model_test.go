@@ -16,11 +16,10 @@ func (r *modelRun) openConnection(read *modelRead, index int, done func(name str
 				r.exchangePackets(read.client, r.nodes[name], resetPacketCount, func() {})
 				return
 			}
-			if isConnected = true; read.isFinished || r.isBrowser || read.call.RecordConnection(index, name, r.now) {
-				done(name)
-			} else {
-				r.exchangePackets(read.client, r.nodes[name], resetPacketCount, func() {})
+			if isConnected = true; !read.isFinished && !r.isBrowser {
+				read.call.RecordConnection(index, name, r.now)
 			}
+			done(name)
 		})
 	}
 	dialNode(read.call.attempts[index].node)

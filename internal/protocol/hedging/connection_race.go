@@ -21,16 +21,16 @@ const (
 // if it has no connection yet and no sign that the attempt's node accepts any. It sends the request only on the first TCP connection
 // that opens, and closes the others. After a late timer, that connection probably waits in the owner's own process.
 func (c *Call) StartConnectionRace(dialedAt, now time.Duration) (nodes []string) {
-	if isLate := now-dialedAt >= ConnectionRaceDelay+minLateness; isLate || c.racedAt > 0 || c.round > lastEarlyRound || c.suspectsOverload(now) {
+	if isLate := now-dialedAt >= ConnectionRaceDelay+minLateness; isLate || c.hasRaced || c.round > lastEarlyRound || c.suspectsOverload(now) {
 		return nil
 	}
+	c.hasRaced = true
 	triedNodes := c.listTriedNodes()
 	for range RacersPerCall {
 		if node, isFound := c.drawUntriedNode(triedNodes, now); isFound {
 			nodes, triedNodes = append(nodes, node), append(triedNodes, node)
 		}
 	}
-	c.racers, c.racedAt = nodes, now
 	return nodes
 }
 
@@ -43,26 +43,19 @@ func (c *Call) suspectsOverload(now time.Duration) bool {
 
 // RecordConnection counts a new connection for an attempt. If node is a racer, the attempt moves there, and counts as started
 // with the race. The first round starts again, so distance and full links delay the first hedge of a client that knows neither.
-// Unless isNeeded, the owner closes the connection, and reports no result of the attempt.
-func (c *Call) RecordConnection(index int, node string, now time.Duration) (isNeeded bool) {
+func (c *Call) RecordConnection(index int, node string, now time.Duration) {
 	c.class.throttle.lastContactAt = now
 	if moved := &c.attempts[index]; node != moved.node {
 		c.recordLoss(moved)
 		moved.node, moved.isScored, moved.startedAt = node, false, moved.startedAt+ConnectionRaceDelay
 		c.selector.RecordSpare(node)
 	}
-	connected := &c.attempts[index]
-	if now-connected.startedAt >= slowRoundTrip {
+	if now-c.attempts[index].startedAt >= slowRoundTrip {
 		c.queueScore += slowConnectionScore
 	}
-	if c.recordResponseTime(index, now); c.isDuplicateConnection(now-connected.startedAt, now) {
-		connected.isScored, connected.isDeclined = true, true
-		return false
-	}
-	if connected.connectedAt = now; c.round == 0 {
+	if c.round == 0 {
 		c.RestartRound(now)
 	}
-	return true
 }
 
 // OpenSpare replaces StartConnectionRace for an owner that cannot see connections, as in a browser. It returns a node once for

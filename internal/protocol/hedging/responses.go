@@ -29,7 +29,6 @@ func (c *Call) RecordAnswer(index int, now time.Duration) {
 	class.stall.recordResult(now)
 	class.waiters.removeWaiter(&c.waiter)
 	class.wakeWaiters(now, class.throttle.recordAnswer(now, c.getPendingCount() == 1 && latency < slowAnswerLatency))
-	c.recordResponseTime(index, now)
 	class.recordLatency(latency, now)
 	class.uplink.recordUpload(uploadSample{c.bodySize, latency, now})
 	for earlierIndex := range c.attempts {
@@ -59,7 +58,6 @@ func (s *Selector) cancelLoss(node string, class *Class, latency, now time.Durat
 // RecordLateAnswer counts an answer that arrives after its call has ended.
 func (s *Selector) RecordLateAnswer(node string, class *Class, sentAt, now time.Duration) {
 	s.cancelLoss(node, class, now-sentAt, now)
-	class.recordResponseTime(node, now-sentAt, now)
 	s.RecordLateContact(node, class, now)
 }
 
@@ -77,7 +75,6 @@ func (c *Call) RecordDecline(index int, now time.Duration) {
 	if c.declineCount++; now-c.attempts[index].startedAt >= slowRoundTrip {
 		c.queueScore += slowDeclineScore
 	}
-	c.recordResponseTime(index, now)
 	c.selector.RecordSpare(c.attempts[index].node)
 	c.startBackoff(now)
 }
@@ -102,7 +99,6 @@ func (c *Call) RecordRefusal(index int, now, retryAfter time.Duration) {
 
 func (c *Call) recordRefusal(index int, now, retryAfter time.Duration, isClusterOverloaded bool) {
 	c.markFailed(index, now)
-	c.recordResponseTime(index, now)
 	refused := c.attempts[index]
 	c.class.busyUntil[refused.node], c.class.throttle.lastContactAt = now+retryAfter, now
 	c.selector.recordRefusal(refused.node, refused.startedAt, isClusterOverloaded)

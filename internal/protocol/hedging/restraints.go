@@ -39,8 +39,6 @@ func (c *Call) findRestraint(now time.Duration, kind AttemptKind) Restraints {
 		return restraintDecline
 	case kind == EarlyHedge && now < c.class.slowUntil && c.comparisonCount == 0:
 		return restraintSlowAnswers
-	case c.isQueued(now):
-		return restraintSlowAnswers
 	case now < c.getProbeTime(now) && c.isStalled():
 		return restraintStall
 	case now < c.getProbeTime(now):

@@ -158,9 +158,8 @@ func (r *modelRun) sendLinkAttempt(read *modelRead, index int) {
 				client.selector.RecordLateContact(name, &client.class, r.now)
 				return true
 			}
-			if !r.isBrowser && !read.call.RecordConnection(index, name, r.now) {
-				connection.close()
-				return false
+			if !r.isBrowser {
+				read.call.RecordConnection(index, name, r.now)
 			}
 			if client.connections[name] == nil {
 				client.connections[name] = []*tcpConnection{}

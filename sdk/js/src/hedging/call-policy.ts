@@ -2,7 +2,6 @@ import type { Downloads } from "./downloads.js";
 import type { Limiter } from "./limiter.js";
 import { isPending, type PlannedAttempt } from "./planned-attempt.js";
 import type { Selector } from "./selector.js";
-import { SLOW_ROUND_TRIP_MS } from "./slow-period.js";
 import { BACKOFF_DURATION_MS, type TrafficClass } from "./traffic-class.js";
 import { MIN_UPLOAD_SIZE, Uploads } from "./uploads.js";
 
@@ -11,10 +10,10 @@ export const SPARE_DELAY_MS = 150;
 const MAX_IMMEDIATE_RETRIES = 3;
 const LAST_EARLY_ROUND = 2;
 const FIRST_WIDE_ROUND = 4;
-const LAST_WIDE_ROUND = 5;
 /** From this score on, a round has one attempt. Each sign of a queue scores by how rarely an attack causes it. */
 const MAX_QUEUE_SCORE = 3;
 const QUEUE_SCORES = { slowAnswers: 1, lateRefusal: 1, slowDecline: 2, lateError: 3 };
+const SLOW_ROUND_TRIP_MS = 250;
 const FREE_INTERVAL_GROWTH = 2.5;
 const FREE_RETRY_INTERVAL_MS = 1000;
 const MIN_LATENESS_MS = 20;
@@ -85,11 +84,10 @@ export class CallPolicy {
     const kind = this.attempts.length === 0 ? "first" : isEarly ? "hedge" : "retry";
     const isSlow = now < slowUntil && this.comparisonCount === 0;
     const [limiter, isSuspended] = [this.getLimiter(kind, now), kind === "hedge" && (this.declineCount > 0 || isSlow)];
-    if (isSuspended || this.isQueued(now) || now < Math.max(this.roundStartedAt, this.getProbeTime(now))) {
+    if (isSuspended || now < Math.max(this.roundStartedAt, this.getProbeTime(now))) {
       return undefined;
     }
-    const isDue =
-      this.hasFreeAttempt || ((this.isBehindSchedule() || this.needsSearch(now)) && limiter.allowsRepeat(now));
+    const isDue = this.hasFreeAttempt || (this.isBehindSchedule() && limiter.allowsRepeat(now));
     const node = isDue && ((kind === "retry" && this.findDecliningNode(now)) || this.selectNode(now));
     if (!node) {
       return undefined;
@@ -165,7 +163,6 @@ export class CallPolicy {
     waiters.delete(this.wake);
     const isPrompt = this.getPendingCount() === 1 && latency < SLOW_ANSWER_LATENCY_MS;
     this.trafficClass.wakeWaiters(now, throttle.recordAnswer(now, isPrompt));
-    this.recordResponseTime(answer, now);
     this.trafficClass.recordLatency(latency, now);
     uplink.recordUpload({ size: this.bodySize, duration: latency, answeredAt: now });
     this.recordLosses((attempt) => !isPending(attempt));
@@ -183,7 +180,6 @@ export class CallPolicy {
     if (now - hedge.startedAt >= SLOW_ROUND_TRIP_MS) {
       this.queueScore += QUEUE_SCORES.slowDecline;
     }
-    this.recordResponseTime(hedge, now);
     this.selector.recordSpare(hedge.node);
     this.startBackoff(now);
   }
@@ -202,7 +198,6 @@ export class CallPolicy {
   /** Counts a response with a Retry-After for its node. */
   recordRefusal(failure: PlannedAttempt, now: number, retryAfter: number, isClusterOverloaded = false): void {
     this.markFailed(failure, now);
-    this.recordResponseTime(failure, now);
     this.trafficClass.busyUntil.set(failure.node, now + retryAfter);
     this.trafficClass.throttle.lastContactAt = now;
     this.selector.recordRefusal(failure.node, failure.startedAt, isClusterOverloaded);
@@ -251,10 +246,9 @@ export class CallPolicy {
   finish(now: number): void {
     const { trafficClass } = this;
     const { schedule, stall, throttle, waiters } = trafficClass;
-    const hasOverdueAttempt = this.attempts.some(
-      ({ startedAt, endedAt = now }) => endedAt - startedAt >= RESPONSE_TIMEOUT_MS,
-    );
-    const isOverdue = hasOverdueAttempt || (this.isStalled() && !throttle.isActive(now));
+    const isOverdue =
+      this.attempts.some(({ startedAt, endedAt = now }) => endedAt - startedAt >= RESPONSE_TIMEOUT_MS) ||
+      (this.isStalled() && !throttle.isActive(now));
     waiters.delete(this.wake);
     stall.removeCall(this);
     this.uploads.setPendingCount(0);
@@ -270,9 +264,6 @@ export class CallPolicy {
       trafficClass.wakeWaiters(now, 1);
     } else if (schedule.withholdsFirstAttempts) {
       throttle.recordTimeout(this.createdAt, now, isOverdue);
-      if (hasOverdueAttempt) {
-        trafficClass.slowPeriod.recordTimeout(this.attempts, now);
-      }
     }
     for (const { node } of this.attempts.filter((attempt) => isPending(attempt) && !attempt.isScored)) {
       this.selector.removePreferred(node);
@@ -304,44 +295,6 @@ export class CallPolicy {
     if (this.trafficClass.throttle.recordReport(now, node, minReporterCount)) {
       this.restartRound(now + retryAfter);
     }
-  }
-
-  private recordResponseTime({ node, startedAt }: PlannedAttempt, now: number): void {
-    this.trafficClass.recordResponseTime(node, startedAt, this.attempts, now);
-  }
-
-  /** Exempts a client that uses several nodes, whose limiters and stall detector bound its duplicates. */
-  private suspectsQueue(now: number): boolean {
-    const { schedule, slowPeriod } = this.trafficClass;
-    const isExempt = !schedule.withholdsFirstAttempts || this.selector.width > 1 || this.comparisonCount > 0;
-    return !isExempt && slowPeriod.suspectsQueue(now);
-  }
-
-  private needsSearch(now: number): boolean {
-    const { slowPeriod } = this.trafficClass;
-    return (
-      this.round === LAST_WIDE_ROUND &&
-      this.suspectsQueue(now) &&
-      slowPeriod.needsSearch(this.attempts, this.selector.nodes.length)
-    );
-  }
-
-  /** Reports whether a read's attempts are waiting in a queue, which a duplicate would only lengthen. */
-  private isQueued(now: number): boolean {
-    if (!this.suspectsQueue(now) || this.needsSearch(now)) {
-      return false;
-    }
-    const { slowPeriod } = this.trafficClass;
-    const awaited = this.attempts.filter(
-      (attempt) => isPending(attempt) && !attempt.isDeclined && now - attempt.startedAt < TARGET_READ_DURATION_MS,
-    );
-    if (awaited.length === 0 || this.round <= LAST_EARLY_ROUND) {
-      return awaited.length > 0;
-    }
-    // A node that has not responded may be blocked. A block may also begin during a queue, which one duplicate covers.
-    return awaited.some(({ node }) => slowPeriod.hasResponded.get(node))
-      ? awaited.length > 1 || slowPeriod.hasTimeout
-      : this.getLastStart() >= this.roundStartedAt;
   }
 
   /** A refusal or a decline alone does not show an overload to a read, because the onset of an attack causes them too. */

@@ -140,7 +140,6 @@ export class Selector {
   /** Counts an answer that arrives after its call has ended. */
   recordLateAnswer(node: string, trafficClass: TrafficClass, sentAt: number, now: number): void {
     this.cancelLoss(node, trafficClass, now - sentAt, now);
-    trafficClass.recordResponseTime(node, sentAt, [], now);
     this.recordLateContact(node, trafficClass, now);
   }
 

@@ -1,6 +1,4 @@
 import { Limiter } from "./limiter.js";
-import type { PlannedAttempt } from "./planned-attempt.js";
-import { SLOW_ROUND_TRIP_MS, SlowPeriod } from "./slow-period.js";
 import { StallDetector } from "./stall.js";
 import { Throttle } from "./throttle.js";
 import { Uplink } from "./uploads.js";
@@ -54,7 +52,6 @@ export class TrafficClass {
   private lastLatency = 0;
   /** Set if the last call to end had neither an answer nor an error. */
   hasUnansweredCall = false;
-  readonly slowPeriod = new SlowPeriod();
   readonly stall = new StallDetector();
   readonly throttle: Throttle;
   /** Wakes the calls that `stall` or `throttle` withholds, the newest last. */
@@ -106,12 +103,6 @@ export class TrafficClass {
     this.sampleCount = Math.min(this.sampleCount + 1, SMOOTHING_SAMPLE_COUNT);
     this.mean += difference / this.sampleCount;
     this.deviation += (Math.abs(difference) - this.deviation) / (this.sampleCount === 1 ? 4 : this.sampleCount);
-  }
-
-  /** Counts an answer, a decline or a refusal. An error may be late because its key is blocked. */
-  recordResponseTime(node: string, sentAt: number, attempts: readonly PlannedAttempt[], now: number): void {
-    const isSlow = now - sentAt >= Math.max(SLOW_ROUND_TRIP_MS, this.getHedgeDelay());
-    this.slowPeriod.recordResponse(node, isSlow, attempts, now);
   }
 
   getHedgeDelay(): number {

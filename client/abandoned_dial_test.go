@@ -9,19 +9,6 @@ import (
 	"time"
 )
 
-// The round trip of 700 ms exceeds the delays of the racers and of two hedges.
-func TestReadBehindAQueueSendsOneRequest(t *testing.T) {
-	const roundTrip = 700 * millisecond
-	synctest.Test(t, func(t *testing.T) {
-		network := startFakeNetwork(t, 100, func(receivedRequest) behaviour { return respondAfter(roundTrip, sendValue) })
-		network.getDialDelay = func(int) time.Duration { return roundTrip }
-		latencies := network.runReads(1, 0)
-		if requests := network.getRequests(); len(latencies) != 1 || latencies[0] != 2*roundTrip || len(requests) != 1 {
-			t.Errorf("the read took %v and sent %d requests, expected %v and 1", latencies, len(requests), 2*roundTrip)
-		}
-	})
-}
-
 func TestNoDialRepeatsItsSYNAfterTheEndOfItsRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startFakeNetwork(t, 100, func(receivedRequest) behaviour { return sendValue })
