@@ -53,6 +53,8 @@ type admission struct {
 	getEpoch     func(wire.ShardID) wire.Epoch
 	windows      []window
 	runningCount int
+	// rateLimit is nil for reads.
+	rateLimit *writeRateLimit
 }
 
 type window struct {
@@ -76,7 +78,11 @@ type slot struct {
 
 func newAdmission(endpoint *rpc.Endpoint, shardCount int, getEpoch func(wire.ShardID) wire.Epoch, class requestClass) *admission {
 	empty := window{successes: hedging.Rate{Window: class.localLatency}, successLatency: hedging.Latency{Maximum: WriteTimeout}}
-	return &admission{requestClass: class, endpoint: endpoint, getEpoch: getEpoch, windows: slices.Repeat([]window{empty}, shardCount+1)}
+	a := &admission{requestClass: class, endpoint: endpoint, getEpoch: getEpoch, windows: slices.Repeat([]window{empty}, shardCount+1)}
+	if class.isWrite {
+		a.rateLimit = newWriteRateLimit(endpoint)
+	}
+	return a
 }
 
 func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool) {
@@ -88,7 +94,7 @@ func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool)
 	if isImpaired {
 		a.endpoint.Counters.ImpairedRefusals++
 	}
-	if isImpaired || a.isWindowFull(w, now) {
+	if isImpaired || a.isWindowFull(w, now) || a.isWrite && !a.rateLimit.tryAdmitWrite() {
 		a.endpoint.Counters.CongestionRefusals++
 		return slot{}, false
 	}
