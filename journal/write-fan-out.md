@@ -94,4 +94,4 @@ Storing a refused value by reference missed 16,387 reads against 12,375 for a re
 - At the normal rate, nearly every remaining miss falls in the first 10 s after the hosts slow down, most before the block. That also happens without writes, in 3 of 8 seeds.
 - At four times the rate, the limit leaves the leader's link 90 to 100% full, so an election or a rotation can still start a storm. The refused attempts alone take about 15% of that link.
 - An attempt still has up to three proposers: two relays and its coordinator.
-- With six times the writes, real nodes still collapse. The busiest link then has only 1.1 to 1.2 times the mean, so the cause is no single leader. It was not traced.
+- With six times the writes, real nodes still collapse. The busiest link then has only 1.1 to 1.2 times the mean, so the cause is no single leader. [The bug's record](bug-excess-writes-fill-links.md) has the trace.

@@ -53,8 +53,6 @@ type admission struct {
 	getEpoch     func(wire.ShardID) wire.Epoch
 	windows      []window
 	runningCount int
-	// rateLimit is nil for reads.
-	rateLimit *writeRateLimit
 }
 
 type window struct {
@@ -78,11 +76,7 @@ type slot struct {
 
 func newAdmission(endpoint *rpc.Endpoint, shardCount int, getEpoch func(wire.ShardID) wire.Epoch, class requestClass) *admission {
 	empty := window{successes: hedging.Rate{Window: class.localLatency}, successLatency: hedging.Latency{Maximum: WriteTimeout}}
-	a := &admission{requestClass: class, endpoint: endpoint, getEpoch: getEpoch, windows: slices.Repeat([]window{empty}, shardCount+1)}
-	if class.isWrite {
-		a.rateLimit = newWriteRateLimit(endpoint)
-	}
-	return a
+	return &admission{requestClass: class, endpoint: endpoint, getEpoch: getEpoch, windows: slices.Repeat([]window{empty}, shardCount+1)}
 }
 
 func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool) {
@@ -94,7 +88,7 @@ func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool)
 	if isImpaired {
 		a.endpoint.Counters.ImpairedRefusals++
 	}
-	if isImpaired || a.isWindowFull(w, now) || a.isWrite && !a.rateLimit.tryAdmitWrite() {
+	if isImpaired || a.isWindowFull(w, now) {
 		a.endpoint.Counters.CongestionRefusals++
 		return slot{}, false
 	}
