@@ -53,8 +53,7 @@ command's own selection of stored tokens. The source did not shrink, because the
 
 - Tokens that an earlier release has imported have no local chain.
 - An export has both chains, for `backup undo` and `--revoked`. The next import replaces the local one, so that cluster no longer knows the earlier importer. Offboard before the export.
-- A revocation by holder from a token with a prefix is recorded for imports only after `cluster succeed`. It fails a batch that is being committed only if that prefix is the record's first one, or its first segment. Both are reasoned, and were not run.
-- If your own token was imported, revoking one of its claimed creators spares all that was imported through your token, also by another descendant of that creator. This is reasoned too.
+- A second independent test found [revocations that an import ignored](bug-import-ignores-unrecorded-revocations.md), and three bugs that are open: [a race](bug-import-races-nested-prefix.md), and the loss of kept tokens through [an earlier command line](bug-earlier-command-line-revokes-imports.md) or [`--revoked-holder`](bug-revoked-holder-drops-kept-imports.md).
 - An unrestricted token can revoke the operator's token first.
 
 ## The model test

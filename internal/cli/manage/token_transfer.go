@@ -87,7 +87,7 @@ That imports only the tokens whose one role is write. A later import of a final 
 	flags.StringSliceVar(&options.revocation.IDs, "revoked", nil, "leave out the tokens with these `IDS`, their replacements and what they created")
 	flags.StringArrayVar(&options.revocation.Holders, "revoked-holder", nil, "leave out every token that this person held or issued; repeatable")
 	flags.BoolVar(&options.revocation.KeepsCreated, "keep-created", false, "import the tokens that those of --revoked created")
-	flags.StringSliceVar(&options.keptIDs, "keep-token", nil, "after an offboarding, confirm that the person has no copy of the tokens with these `IDS`, or of those that they created")
+	flags.StringSliceVar(&options.keptIDs, "keep-token", nil, "after an offboarding, confirm that the person has no copy of the tokens with these `IDS`, or of those that they created; also keeps a listed token that may have been revoked")
 	flags.BoolVar(&options.acceptsLaterRevocations, "accept-later-revocations", false, "accept a file that is not final: a token that was revoked later, and is not left out, works again")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and count the tokens, but store none")
 	signing.AddVerificationFlags(command)
@@ -140,8 +140,8 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 		}
 	}
 	if len(total.UndecidedIDs) > 0 {
-		s.reportf("Leaving out %d tokens, because this cluster has had an offboarding, and the person may have copied them. "+
-			"Issue new ones, or repeat the import with --keep-token for those of which the person has no copy:\n%s", len(total.UndecidedIDs), strings.Join(total.UndecidedIDs, "\n"))
+		s.reportf("Leaving out %d tokens, because this cluster has had an offboarding, and the person may have copied them, or because an earlier revocation here may include them. "+
+			"Issue new ones, or repeat the import with --keep-token for each that was not revoked or copied:\n%s", len(total.UndecidedIDs), strings.Join(total.UndecidedIDs, "\n"))
 	}
 	s.reportPredecessorState(total.AwaitsRetirement, total.MayPredecessorRun)
 	format := "Imported %d tokens. Left out %d that this cluster has revoked.\n"

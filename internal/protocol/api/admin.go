@@ -38,6 +38,8 @@ type CatalogHistory interface {
 	// VisitRevokedTokens iterates over the hashes of all tokens that were revoked after it.
 	// Each comes with its entry of CatalogUpdate.TombstoneLineages, or "".
 	VisitRevokedTokens(yield func(wire.Digest, string) bool)
+	// GetTombstoneVersion returns the version of the update that revoked a hash from VisitRevokedTokens.
+	GetTombstoneVersion(hash wire.Digest) wire.Version
 	// GetSubjectVersion returns the version of the last update with subject among its Subjects, or zero.
 	GetSubjectVersion(subject string) wire.Version
 	// FindLatestSubject returns the rest of the last committed subject that starts with prefix, or "".

@@ -40,6 +40,11 @@ func (history catalogHistory) VisitRevokedTokens(yield func(wire.Digest, string)
 	})
 }
 
+func (history catalogHistory) GetTombstoneVersion(hash wire.Digest) wire.Version {
+	record, _ := history.records.Get(catalogtable.GetTokenKey(hash))
+	return record.Version
+}
+
 func (history catalogHistory) GetSubjectVersion(subject string) wire.Version {
 	record, _ := history.records.Get(getSubjectKey(subject))
 	// Format versions 3 and 4 stored every holder's name unhashed.

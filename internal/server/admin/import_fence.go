@@ -26,6 +26,17 @@ func getKeyCutoff(catalog api.Catalog) wire.Timestamp {
 	return wire.Timestamp(cutoff)
 }
 
+// finalizationSubject dates the finalization of wire.SafetyFormat in a successor. An earlier release recorded no markers.
+const finalizationSubject = "markers-complete"
+
+// planFinalizationSubjects returns the subjects that a finalization commits.
+func planFinalizationSubjects(catalog api.Catalog) []string {
+	if catalog.Settings.Format >= wire.SafetyFormat || len(catalog.Succession.Predecessors) == 0 {
+		return nil
+	}
+	return append(planLegacyOffboarding(catalog), finalizationSubject)
+}
+
 // planLegacyOffboarding returns the subjects of a finalization. An earlier release recorded an offboarding only as a
 // relayout, so a successor counts its last relayout before wire.SafetyFormat as one.
 func planLegacyOffboarding(catalog api.Catalog) []string {
@@ -47,14 +58,10 @@ func (s *Service) commitAfterImportFence(
 			return update, err
 		}
 		isSuccessor := len(catalog.Succession.Predecessors) > 0
-		if isSuccessor {
-			if update.Subjects, err = planScopeSubjects(catalog, actor, request.Holders); err != nil {
-				return update, err
-			}
-		}
+		update.Subjects = append(update.Subjects, planScopeSubjects(catalog, actor, request.Holders)...)
 		if mayFence && isSuccessor {
 			markers := slices.DeleteFunc(slices.Clone(update.DeleteTokens), func(hash wire.Digest) bool { return !isMarkerHash(hash) })
-			if isFence = request.IsOffboarding || len(request.Holders)+len(markers) > 0; isFence {
+			if isFence = request.IsOffboarding || len(request.Holders)+len(markers)+len(update.Subjects) > 0; isFence {
 				update = api.CatalogUpdate{RequiredTokens: []wire.Digest{actor.Hash}, DeleteTokens: markers, TombstoneLineages: update.TombstoneLineages, Subjects: update.Subjects}
 				if actor.Prefix == "" || len(markers) > 0 {
 					update.Subjects = append(update.Subjects, fenceSubject)

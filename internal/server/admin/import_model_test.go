@@ -46,6 +46,8 @@ type expectedRevocation struct {
 	holder, prefix string
 	target         *expectedToken
 	keepsCreated   bool
+	// isUnscoped extends the revocation to every token with a prefix.
+	isUnscoped bool
 }
 
 func (revocation expectedRevocation) selectsToken(token *expectedToken, followsImporters bool) bool {
@@ -57,7 +59,7 @@ func (revocation expectedRevocation) selectsToken(token *expectedToken, followsI
 			token = token.creator
 		}
 		return token != nil && token.original == revocation.target.original
-	}) && strings.HasPrefix(token.prefix, revocation.prefix)
+	}) && (strings.HasPrefix(token.prefix, revocation.prefix) || revocation.isUnscoped && token.prefix != "")
 }
 
 func (revocation expectedRevocation) buildRequest() adminapi.RevokeTokensRequest {
@@ -182,6 +184,32 @@ func (model *importModel) revokeTokens() {
 	}
 	model.requireSuccess(err)
 	model.applyRevocation(revocation)
+	if actor.Prefix != "" && model.backend.predecessors == nil {
+		model.revocations[len(model.revocations)-1].isUnscoped = true
+	}
+}
+
+// revokeAbsentCreator revokes the ID of an admin token that only the file has, with a token of the same prefix.
+func (model *importModel) revokeAbsentCreator(actor wire.Token) {
+	for _, record := range model.snapshot {
+		revocation := expectedRevocation{target: model.tokens[record.Hash], prefix: actor.Prefix}
+		if record.Prefix != actor.Prefix || record.Roles == wire.RoleWrite || revocation.target.isValid || revocation.selectsToken(model.tokens[actor.Hash], true) {
+			continue
+		}
+		model.Logf("%s revokes %+v", GetTokenID(actor.Hash), revocation.buildRequest())
+		if err := model.sendRevocation(actor, revocation.buildRequest()); !errors.Is(err, adminapi.ErrRefused) { // No stored token names the ID.
+			model.requireSuccess(err)
+			model.applyRevocation(revocation)
+		}
+	}
+}
+
+// upgradeAfterRevocation stores a tombstone without a marker, as format 7 does, and finalizes wire.SafetyFormat.
+func (model *importModel) upgradeAfterRevocation() {
+	record := drawOne(model.random, model.snapshot[1:]...)
+	model.Logf("format 7 revokes %s", GetTokenID(record.Hash))
+	commitLegacyRevocation(model.backend, record)
+	model.applyRevocation(expectedRevocation{target: model.tokens[record.Hash]})
 }
 
 // importFile performs the steps of "token import".
@@ -264,6 +292,17 @@ func TestSuccessorHasExactlyTheExpectedTokens(t *testing.T) {
 				model.first = wire.Token{Hash: auth.HashSecret("new"), Roles: wire.AllRoles, Holder: "cluster-init"}
 				model.addToken(model.first, nil).isValid, model.backend = true, newTableBackend(model.first)
 				model.service = &Service{Backend: model.backend, Genesis: wire.Genesis{FirstVersion: 1, Tokens: []wire.Token{model.first}}}
+				if seed%4 == 1 {
+					model.upgradeAfterRevocation()
+				}
+				if seed%4 == 2 {
+					model.backend.predecessors = nil
+					for range 8 {
+						model.createToken(model.drawAdministrator(model.backend.listTokens()))
+						model.revokeTokens()
+					}
+					model.backend.predecessors = []string{modelPredecessorID}
+				}
 				for step := range 30 {
 					switch actor, kind := model.drawAdministrator(model.backend.listTokens()), model.random.IntN(10); {
 					case kind < 2:
@@ -272,6 +311,8 @@ func TestSuccessorHasExactlyTheExpectedTokens(t *testing.T) {
 						model.importFile(drawOne(model.random, actor, model.first), model.hasFinalImport || step > seed%20)
 					case kind == 5 && actor.Prefix == "":
 						model.importForgedRecord(actor)
+					case kind < 5 && actor.Prefix != "":
+						model.revokeAbsentCreator(actor)
 					default:
 						model.createToken(actor)
 					}

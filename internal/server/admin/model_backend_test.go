@@ -18,6 +18,8 @@ type tableBackend struct {
 	table   *catalogtable.Table
 	history modelHistory
 	format  wire.Format
+	// predecessors is empty before "cluster succeed".
+	predecessors []string
 	// isFull refuses each update that deletes no token.
 	isFull bool
 	// beforeCommit, unless nil, runs between the plan of each update and its commit.
@@ -27,8 +29,8 @@ type tableBackend struct {
 const modelPredecessorID = "predecessor"
 
 func newTableBackend(tokens ...wire.Token) *tableBackend {
-	backend := &tableBackend{records: tokenRecordMap{}, format: wire.SafetyFormat}
-	backend.table, backend.history = catalogtable.New(backend.records, 1), modelHistory{map[wire.Digest]string{}, map[string]wire.Version{}}
+	backend := &tableBackend{records: tokenRecordMap{}, format: wire.SafetyFormat, predecessors: []string{modelPredecessorID}}
+	backend.table, backend.history = catalogtable.New(backend.records, 1), modelHistory{map[wire.Digest]string{}, map[string]wire.Version{}, map[wire.Digest]wire.Version{}}
 	backend.UpdateCatalog(api.CatalogUpdate{PutTokens: tokens}, func(wire.Version, error) {})
 	return backend
 }
@@ -56,8 +58,8 @@ func (backend *tableBackend) listTokens() (tokens []wire.Token) {
 func (backend *tableBackend) GetCatalog(_ bool, done func(api.Catalog, error)) {
 	done(api.Catalog{
 		Version: backend.table.GetVersion(), Tokens: slices.Values(backend.listTokens()), InitialKeys: slices.Values([]api.InitialKey{}),
-		History:  modelHistory{maps.Clone(backend.history.tombstones), maps.Clone(backend.history.subjects)},
-		Settings: wire.Settings{Format: backend.format}, Succession: wire.Succession{Predecessors: []string{modelPredecessorID}},
+		History:  modelHistory{maps.Clone(backend.history.tombstones), maps.Clone(backend.history.subjects), maps.Clone(backend.history.tombstoneVersions)},
+		Settings: wire.Settings{Format: backend.format}, Succession: wire.Succession{Predecessors: backend.predecessors},
 	}, nil)
 }
 
@@ -81,6 +83,7 @@ func (backend *tableBackend) UpdateCatalog(update api.CatalogUpdate, done func(w
 	}
 	for key, record := range backend.records {
 		if hash, isToken := strings.CutPrefix(key, catalogtable.TokenKeyPrefix); isToken && record.IsTombstone && record.Version == version {
+			backend.history.tombstoneVersions[wire.Digest([]byte(hash))] = version
 			backend.history.tombstones[wire.Digest([]byte(hash))] = update.TombstoneLineages[wire.Digest([]byte(hash))]
 		}
 	}
@@ -89,14 +92,19 @@ func (backend *tableBackend) UpdateCatalog(update api.CatalogUpdate, done func(w
 
 // modelHistory implements api.CatalogHistory.
 type modelHistory struct {
-	tombstones map[wire.Digest]string
-	subjects   map[string]wire.Version
+	tombstones        map[wire.Digest]string
+	subjects          map[string]wire.Version
+	tombstoneVersions map[wire.Digest]wire.Version
 }
 
 func (modelHistory) GetCompactionVersion() wire.Version { return 0 }
 
 func (history modelHistory) VisitRevokedTokens(yield func(wire.Digest, string) bool) {
 	maps.All(history.tombstones)(yield)
+}
+
+func (history modelHistory) GetTombstoneVersion(hash wire.Digest) wire.Version {
+	return history.tombstoneVersions[hash]
 }
 
 func (history modelHistory) GetSubjectVersion(subject string) wire.Version {

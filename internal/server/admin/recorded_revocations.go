@@ -2,6 +2,7 @@ package admin
 
 import (
 	"encoding/hex"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -64,6 +65,9 @@ func addRevocationMarkers(update *api.CatalogUpdate, catalog api.Catalog, actor 
 			switch id := GetTokenID(hash); {
 			case isMarkerHash(hash):
 				isRecorded[id] = isRecorded[id] || hash[len(hash)-1] <= kind
+				if _, exists := lineages[id]; !exists && isRequested[id] && isSuccessor && !request.KeepsCreated {
+					lineages[id] = lineageID // An earlier revocation may have kept its descendants.
+				}
 			case isRequested[id] && isSuccessor && !request.KeepsCreated:
 				lineages[id] = lineageID
 			case isRequested[id] && !request.AcceptsUnknownNames:
@@ -78,6 +82,20 @@ func addRevocationMarkers(update *api.CatalogUpdate, catalog api.Catalog, actor 
 	}
 	if actor.Prefix != "" && isSuccessor {
 		// Only the lineage of an imported token is known to be within the prefixes of actor in the predecessor too.
+		// The other IDs that the catalog lacks are recorded with the prefixes.
+		var names []string
+		storedIDs := collectOwnIDs(revoked)
+		for _, id := range slices.Sorted(maps.Keys(lineages)) {
+			if !storedIDs[id] && !isRecorded[id] {
+				if names = append(names, getMarkerName(id, kind)); !request.KeepsCreated && lineages[id] != "" && lineages[id] != id {
+					names = append(names, getMarkerName(lineages[id], kind))
+				}
+			}
+		}
+		// An imported token is revoked only once, so actor cannot fail imports continually.
+		if update.Subjects = planScopeSubjects(catalog, actor, names); len(update.Subjects) > 0 && slices.ContainsFunc(revoked, isImported) {
+			update.Subjects = append(update.Subjects, fenceSubject)
+		}
 		clear(lineages)
 		for _, token := range revoked {
 			isSelected := token != actor || isRequested[GetTokenID(actor.Hash)]
@@ -128,23 +146,42 @@ func findRequestedLineages(revoked []wire.Token, request adminapi.RevokeTokensRe
 // getScopeSubject records that the tokens of name within prefix are revoked.
 func getScopeSubject(name, prefix string) string { return getDelegateSubject(name) + prefix }
 
-// planScopeSubjects returns the new subjects for the revocation of holders by an actor with prefixes.
-func planScopeSubjects(catalog api.Catalog, actor wire.Token, holders []string) (subjects []string, _ error) {
-	if actor.Prefix == "" {
-		return nil, nil
+// getScopedSubject records that a revocation of name has recorded its prefixes. No holder contains a control character.
+func getScopedSubject(name string) string { return getHolderSubject("\x00scoped/" + name) }
+
+// getUnscopedSubject records that a revocation of name has not recorded its prefixes.
+func getUnscopedSubject(name string) string { return getHolderSubject("\x00unscoped/" + name) }
+
+// hasUnscopedRevocation reports whether a token has revoked name within unknown prefixes: before the cluster
+// became a successor, or above maxScopeSubjectCount.
+func hasUnscopedRevocation(history api.CatalogHistory, name string) bool {
+	return history.GetSubjectVersion(getDelegateSubject(name)) != 0 &&
+		(history.GetSubjectVersion(getScopedSubject(name)) == 0 || history.GetSubjectVersion(getUnscopedSubject(name)) != 0)
+}
+
+// getMarkerName replaces a marker for a token with prefixes: its revocation of id is recorded like that of a holder with this name.
+func getMarkerName(id string, kind byte) string { return fmt.Sprintf("\x00%d/%s", kind, id) }
+
+// planScopeSubjects returns the new subjects for the revocation of names by an actor with prefixes, in a successor.
+func planScopeSubjects(catalog api.Catalog, actor wire.Token, names []string) (subjects []string) {
+	if actor.Prefix == "" || len(catalog.Succession.Predecessors) == 0 {
+		return nil
 	}
 	prefixes := actor.GetPrefixes()
-	if len(prefixes) > 1 && len(prefixes)*len(holders) > maxScopeSubjectCount {
-		return nil, adminapi.ErrRefused.WithDetail("in a successor, a token with %d prefixes revokes at most %d holders at a time", len(prefixes), maxScopeSubjectCount/len(prefixes))
-	}
-	for _, holder := range holders {
-		for _, prefix := range prefixes {
-			if subject := getScopeSubject(holder, prefix); catalog.History.GetSubjectVersion(subject) == 0 {
-				subjects = append(subjects, subject)
+	isScoped := len(prefixes) == 1 || len(prefixes)*len(names) <= maxScopeSubjectCount
+	for _, name := range names {
+		if subjects = append(subjects, getDelegateSubject(name)); !isScoped || hasUnscopedRevocation(catalog.History, name) {
+			subjects = append(subjects, getUnscopedSubject(name))
+		}
+		if isScoped {
+			subjects = append(subjects, getScopedSubject(name))
+			for _, prefix := range prefixes {
+				subjects = append(subjects, getScopeSubject(name, prefix))
 			}
 		}
 	}
-	return subjects, nil
+	slices.Sort(subjects)
+	return slices.DeleteFunc(slices.Compact(subjects), func(subject string) bool { return catalog.History.GetSubjectVersion(subject) != 0 })
 }
 
 // listImportDependencies returns the subjects whose commit fails a concurrent import of tokens. A token with a prefix
@@ -157,6 +194,7 @@ func listImportDependencies(tokens []wire.Token) []string {
 		}
 		firstSegment := token.Prefix[:strings.IndexByte(token.Prefix, '/')+1]
 		for _, name := range getPeople(token, false) {
+			subjects[getUnscopedSubject(name)] = true
 			if subjects[getScopeSubject(name, token.Prefix)] = true; firstSegment != "" {
 				subjects[getScopeSubject(name, firstSegment)] = true
 			}
@@ -171,14 +209,19 @@ type recordedRevocations struct {
 	hasTombstone map[wire.Digest]bool
 	// isRevoked has the IDs of all markers, and isRevokedAncestor those that select descendants too.
 	isRevoked, isRevokedAncestor idSet
+	// hasLegacyTombstone has the IDs and lineages that were revoked before wire.SafetyFormat, with or without descendants.
+	hasLegacyTombstone idSet
 }
 
 func loadRecordedRevocations(history api.CatalogHistory) recordedRevocations {
-	revocations := recordedRevocations{history, map[wire.Digest]bool{}, idSet{}, idSet{}}
+	revocations := recordedRevocations{history, map[wire.Digest]bool{}, idSet{}, idSet{}, idSet{}}
+	finalizationVersion := history.GetSubjectVersion(finalizationSubject)
 	for hash, lineageID := range history.VisitRevokedTokens {
 		switch id := GetTokenID(hash); {
 		case !isMarkerHash(hash):
-			revocations.hasTombstone[hash] = true
+			if revocations.hasTombstone[hash] = true; finalizationVersion != 0 && history.GetTombstoneVersion(hash) < finalizationVersion {
+				revocations.hasLegacyTombstone[id], revocations.hasLegacyTombstone[lineageID] = true, true
+			}
 		case hash[len(hash)-1] == keepCreatedMarker:
 			revocations.isRevoked[id] = true
 		default:
@@ -193,7 +236,30 @@ func loadRecordedRevocations(history api.CatalogHistory) recordedRevocations {
 func (revocations recordedRevocations) selectsToken(token wire.Token) bool {
 	return revocations.hasTombstone[token.Hash] || revocations.isRevoked.containsAny(getOwnIDs(token)) ||
 		revocations.isRevokedAncestor.containsAny(slices.Concat(token.Ancestors.GetIDs(), token.AncestorLineages.GetIDs())) ||
-		slices.ContainsFunc(getPeople(token, false), func(name string) bool { return revocations.isHolderRevoked(name, token.GetPrefixes()) })
+		slices.ContainsFunc(listRevocableNames(token), func(name string) bool { return revocations.isHolderRevoked(name, token.GetPrefixes()) })
+}
+
+// maySelectToken reports whether a revocation whose record lacks its prefixes or its extent may have selected token.
+func (revocations recordedRevocations) maySelectToken(token wire.Token) bool {
+	return revocations.hasLegacyTombstone.containsAny(slices.Concat(getOwnIDs(token), token.Ancestors.GetIDs(), token.AncestorLineages.GetIDs())) ||
+		token.Prefix != "" && slices.ContainsFunc(listRevocableNames(token), func(name string) bool {
+			return hasUnscopedRevocation(revocations.history, name)
+		})
+}
+
+// listRevocableNames returns the people that token claims, and if it has a prefix the results of getMarkerName that select it.
+func listRevocableNames(token wire.Token) []string {
+	names := getPeople(token, false)
+	if token.Prefix == "" {
+		return names
+	}
+	for _, id := range getOwnIDs(token) {
+		names = append(names, getMarkerName(id, keepCreatedMarker))
+	}
+	for _, id := range slices.Concat(getOwnIDs(token), token.Ancestors.GetIDs(), token.AncestorLineages.GetIDs()) {
+		names = append(names, getMarkerName(id, descendantsMarker))
+	}
+	return names
 }
 
 // isHolderRevoked reports whether the revocations of name cover each of prefixes.

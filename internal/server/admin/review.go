@@ -60,6 +60,12 @@ func (s *Service) ReviewAccess(ctx context.Context, actor wire.Token, request ad
 		if review, update, err = planReview(catalog, s.Genesis.Nodes, actor, request); request.IsDryRun {
 			return api.CatalogUpdate{}, err
 		}
+		if err == nil && len(catalog.Succession.Predecessors) > 0 && getKeyCutoff(catalog) == 0 {
+			// The command line of format 7 marks no revocation as an offboarding, but only an offboarding commits a review.
+			var now wire.Timestamp
+			now, err = s.estimateClusterTime(ctx)
+			update.Subjects = append(update.Subjects, getOffboardingSubject(now))
+		}
 		return update, err
 	})
 	review.IsComplete = true

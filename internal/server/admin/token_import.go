@@ -126,7 +126,8 @@ func checkTokenSource(catalog api.Catalog, clusterID string) error {
 }
 
 // planTokenImport skips each token that a recorded revocation selects. An offboarding has reviewed only the stored
-// tokens, so after one it also skips the others, unless isKept has them or an ancestor.
+// tokens, so after one it also skips the others, unless isKept has them or an ancestor. A token that may have been
+// revoked needs its own ID in isKept.
 func planTokenImport(catalog api.Catalog, tokens []wire.Token, isKept idSet) (update api.CatalogUpdate, result adminapi.ImportedTokens) {
 	// A record must not share an ID with another token, or its descendants would count as those of that token.
 	storedTokens, isUsed, isUsedWithPrefix := make(map[wire.Digest]*wire.Token, len(tokens)), idSet{}, idSet{}
@@ -164,7 +165,7 @@ func planTokenImport(catalog api.Catalog, tokens []wire.Token, isKept idSet) (up
 			result.ConflictingIDs = append(result.ConflictingIDs, GetTokenID(token.Hash))
 		case slices.ContainsFunc(getOwnIDs(token), func(id string) bool { return isUsed[id] }):
 			result.RevokedCount++
-		case hasOffboarded && !isKept[GetTokenID(token.Hash)] && !isKept.containsAny(token.Ancestors.GetIDs()):
+		case !isKept[GetTokenID(token.Hash)] && (revocations.maySelectToken(token) || hasOffboarded && !isKept.containsAny(token.Ancestors.GetIDs())):
 			result.UndecidedIDs = append(result.UndecidedIDs, GetTokenID(token.Hash))
 		default:
 			result.StoredCount++

@@ -107,10 +107,17 @@ func newIDMatcher(stored []wire.Token, actor wire.Token, request adminapi.Revoke
 		}
 	}
 	isActorAncestor := newIDSet(append(getClaimedAncestors(actor), actor.GetLineageID()))
+	// isSelectedImporter has the lineages that descend from a parent by their own claims, except the local chain of actor.
+	isSelectedImporter, isActorImporter := idSet{}, newIDSet(append(actor.LocalAncestorLineages.GetIDs(), actor.GetLineageID()))
+	for _, token := range stored {
+		if token.LocalAncestors != "" && token.Roles&wire.RoleAdmin != 0 && !isActorImporter[token.GetLineageID()] && hasAncestor(token, isParent, actor) {
+			isSelectedImporter[token.GetLineageID()] = true
+		}
+	}
 	hasImporterAncestor := func(token wire.Token) bool {
 		return slices.ContainsFunc(token.ImporterAncestors.GetIDs(), func(id string) bool {
 			isThroughActor := isActorAncestor[id] && !isParent[actor.GetLineageID()] && isActorOrDescendant(token.GetLocalView(), actor.GetLocalView())
-			return isParent[id] && token != actor && !isThroughActor
+			return isParent[id] && token != actor && (!isThroughActor || isSelectedImporter.containsAny(token.LocalAncestorLineages.GetIDs()))
 		})
 	}
 	return func(token wire.Token) bool {

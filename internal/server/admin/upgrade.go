@@ -56,7 +56,7 @@ func (s *Service) FinalizeUpgrade(ctx context.Context, actor wire.Token, request
 				return update, err
 			}
 		}
-		update.Subjects = planLegacyOffboarding(catalog)
+		update.Subjects = planFinalizationSubjects(catalog)
 		settings.Format, update.Settings = request.Format, &settings
 		return update, checkStopVersion(catalog, checkedVersion)
 	})

@@ -39,6 +39,8 @@ type emptyHistory struct{}
 
 func (emptyHistory) VisitRevokedTokens(func(wire.Digest, string) bool) {}
 
+func (emptyHistory) GetTombstoneVersion(wire.Digest) wire.Version { return 0 }
+
 func (emptyHistory) GetSubjectVersion(string) wire.Version { return 0 }
 
 func (emptyHistory) FindLatestSubject(string) string { return "" }
