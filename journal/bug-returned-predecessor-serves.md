@@ -3,6 +3,7 @@
 Open. Found by an independent test of restores: `returned_predecessor_serves_and_saves`.
 
 **Symptom.** All nodes go down, and a successor takes writes. The old nodes start again, return an overwritten value, and save a write that the successor lacks.
+An independent test of write IDs (`returned_frozen_cluster_fails_saved_id`) showed that a frozen cluster that returns after `succeed --predecessor unreachable` also resolves a write that the successor has saved as `failed`.
 
 **Proof.** Take two runs in which all nodes lose power, and then reach only each other and a client. In one there is no successor, so they must serve unaided. In the other there is, and they have received the same messages.
 So a fence needs either a message that arrives before the first answer, or a witness without which no power loss ends.

@@ -6,7 +6,7 @@ After a wrong `POST /v1/import`, or an import by the previous release, a repeate
 
 **Fix.** With format 8, every run has its token's prefixes, and each one that has changed keys is listed after its end. Of those that end without `complete`, a shard keeps two for each token: the newest that has overwritten keys, and the newest other one. No field was added.
 
-**Cost.** Those two share the 128 records of ended jobs, and each start carries up to 256 bytes of prefixes. More repetitions exit with 1 and need `--job`.
+**Cost.** Those two count against [128 records without a job](bug-plain-imports-displace-job.md), and each start carries up to 256 bytes of prefixes. More repetitions exit with 1 and need `--job`.
 
 **Test.** "rollback of a plain import" in `TestSecondCommandIsTheSameJobOrANewOneOrRefused`, `TestPlainImportCountsOnlyAgainstJobsWithASharedPrefix`, `TestRunsWithoutAJobLeaveTwoRecordsAndDisplaceNoJob`.
 

@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -19,7 +18,7 @@ const (
 	TransientImportRunTimeout = time.Hour
 	// MaxOpenImportCount limits a shard's open runs. A token starts one only while it has fewer than remain free.
 	MaxOpenImportCount = 512
-	// maxFinishedImportCount limits wire.ImportTable.FinishedRuns.
+	// maxFinishedImportCount limits the runs with a job in wire.ImportTable.FinishedRuns, and separately those without.
 	maxFinishedImportCount = 128
 	// maxFloorStep is the most that one change of the write ID floor ages a run. A larger one makes up for a lag.
 	maxFloorStep = 5 * time.Minute
@@ -141,13 +140,12 @@ func (t *ImportTable) ListFinishedJobs() (views []wire.ImportView) {
 func (t *ImportTable) ExtendJob(id wire.WriteID, job string, scope wire.PrefixList) bool {
 	isCompatible := true
 	t.updateOpenRun(id, func(run *wire.ImportRun) {
-		if run.Job == "" {
-			run.Scope = cmp.Or(scope, run.Scope)
-		}
 		if strings.HasPrefix(job, run.Job) {
 			run.Job = job
 		}
-		isCompatible = strings.HasPrefix(run.Job, job)
+		if isCompatible = strings.HasPrefix(run.Job, job); isCompatible {
+			run.Scope = wire.MergeImportScopes(run.Scope, scope)
+		}
 	})
 	return isCompatible
 }
@@ -226,21 +224,25 @@ func (t *ImportTable) RemoveRun(id wire.WriteID) (run wire.ImportRun, wasOpen bo
 	return run, true
 }
 
-// AddFinishedRun takes a result of RemoveRun. The run that it displaces is StatusImportUnknown, which is safe. Once any has
-// a job, that is the oldest run of the token with the most, so that no token makes the shard forget the few jobs of another.
+func hasJob(run wire.ImportRun) bool { return run.Job != "" && run.Job != wire.AbortedJobSuffix }
+
+// AddFinishedRun takes a result of RemoveRun. The run that it displaces is StatusImportUnknown, and has a job only if run has one.
+// Once any has a Job, it is the oldest run of the token with the most, so that no token makes the shard forget the few jobs of another.
 func (t *ImportTable) AddFinishedRun(run wire.ImportRun) {
 	runs := append(slices.Clone(t.header.FinishedRuns), run)
-	if len(runs) > maxFinishedImportCount {
-		displacedIndex, runCounts, hasJobs := 0, map[wire.TokenTag]int{}, false
-		for _, finished := range runs {
-			runCounts[finished.Token]++
-			hasJobs = hasJobs || finished.Job != ""
+	candidates := slices.DeleteFunc(slices.Clone(runs), func(other wire.ImportRun) bool { return hasJob(other) != hasJob(run) })
+	if len(candidates) > maxFinishedImportCount {
+		displaced, runCounts := candidates[0], map[wire.TokenTag]int{}
+		hasJobs := slices.ContainsFunc(runs, func(other wire.ImportRun) bool { return other.Job != "" })
+		for _, candidate := range candidates {
+			runCounts[candidate.Token]++
 		}
-		for index, finished := range runs {
-			if hasJobs && runCounts[finished.Token] > runCounts[runs[displacedIndex].Token] {
-				displacedIndex = index
+		for _, candidate := range candidates {
+			if hasJobs && runCounts[candidate.Token] > runCounts[displaced.Token] {
+				displaced = candidate
 			}
 		}
+		displacedIndex := slices.Index(runs, displaced)
 		runs = slices.Delete(runs, displacedIndex, displacedIndex+1)
 	}
 	t.header.FinishedRuns = runs
@@ -261,7 +263,7 @@ func (t *ImportTable) AddAbortedRun(run wire.ImportRun, discardedJob string) {
 
 // AddRunWithoutJob takes a run that has ended without ImportFinish, and keeps it if it has no job and has changed keys, so
 // that a rollback sees it. A token keeps only its newest one that has overwritten keys, and its newest other one, because
-// every plain request is a run, and would otherwise displace that token's jobs.
+// every plain request is a run, and would otherwise displace the records of other runs.
 func (t *ImportTable) AddRunWithoutJob(run wire.ImportRun) {
 	if run.Job != "" || run.Counts.CreatedCount+run.Counts.OverwrittenCount == 0 {
 		return

@@ -52,7 +52,7 @@ type ImportCommand struct {
 	AttemptDigest uint64
 	// Job, unless empty, extends ImportRun.Job. ImportAbort only compares it.
 	Job string `format:"8"`
-	// Scope becomes ImportRun.Scope with the run's start, and with its first Job.
+	// Scope becomes ImportRun.Scope with the run's start, and is merged into it with each Job.
 	Scope PrefixList `format:"8"`
 }
 
@@ -87,7 +87,7 @@ type ImportRun struct {
 	// OverlappingRun, which only a run with a Job has, is the last run that has stored keys since this one started, among
 	// the earlier ones that are not transient, and have its token or a key of its Scope. It is ID once two unfinished ones have.
 	OverlappingRun WriteID `format:"8"`
-	// Scope is the GetImportScope of the token that has recorded Job, or else of the one that has started the run.
+	// Scope covers the GetImportScope of the token that has started the run, and of each one that has sent its Job.
 	Scope PrefixList `format:"8"`
 }
 
@@ -105,6 +105,16 @@ func (token *Token) GetImportScope() PrefixList {
 			return scope
 		}
 	}
+}
+
+// MergeImportScopes returns the prefixes of first and second, or the empty prefix if those exceed maxImportScopeSize.
+func MergeImportScopes(first, second PrefixList) PrefixList {
+	prefixes := slices.Concat(first.GetPrefixes(), second.GetPrefixes())
+	slices.Sort(prefixes)
+	if scope := NewPrefixList(slices.Compact(prefixes)); len(scope) <= maxImportScopeSize {
+		return scope
+	}
+	return NewPrefixList([]string{""})
 }
 
 // SharesKey reports whether some key starts with a prefix of each list.
