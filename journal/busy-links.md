@@ -1,1 +1,73 @@
 # Busy links: the runs of all changes together
+
+Commit 09c10e5c missed no read in 36 runs on busy links. 30 of them were valid and passed; the other 6 were invalid and count as no pass.
+The design is in [bulk-window.md](bulk-window.md), [write-fan-out.md](write-fan-out.md), [barrier-budget.md](barrier-budget.md)
+and [bug-clients-fill-shared-link.md](bug-clients-fill-shared-link.md).
+
+## Method
+
+An idle 32-core machine (AMD EPYC, virtual) ran six rounds, built with `CGO_ENABLED=0 go build -o bin/ ./cmd/...`.
+Each round ran two of each kind in parallel, each under `timeout 200` and `taskset` on cores of its own, with a fresh random seed.
+
+- **storm** (32 nodes, 4 cores): `retry_storm_on_busy_links.py bin/shiftkv --seed N`, the script of an independent test of limits. It checks A1.
+- **control** (32 nodes, 4 cores): the same with `--control`, which has nearly no writes and slower links.
+- **slow links** (64 nodes, 8 cores): `bin/shiftkv-lab run scenarios/insider-slow-links.yaml --seed N`, with the gates A1, A4 and A7.
+
+No older commit and no later one ran in this series, so it compares nothing.
+
+## Totals of the valid runs
+
+Times are in ms: the median of the runs, and their range.
+
+| Kind | Valid runs | A1 misses in reads | Read p50 | Warm p99.9, worst 5 s | Write p50 |
+|---|---|---|---|---|---|
+| storm | 10 of 12 | 0 in 372,969 | 119 (113 to 125) | 1094 (991 to 1270) | 132 (126 to 139) |
+| control | 10 of 12 | 0 in 117,846 | 113 (110 to 115) | 999 (934 to 1188) | 64 (43 to 80) |
+| slow links | 10 of 12 | 0 in 1,081,589 | 90 (87 to 92) | 1106 (950 to 1196) | 143 (140 to 146) |
+
+All six runs of round 1 were invalid. In that round the machine's virtual CPUs waited 383 s for the host's, against 36 s in round 2
+and 1 to 5 s in the others. Host steal is thus the likely cause, but the harness's reason was not recorded.
+That round also has the worst tail, 1,647 ms.
+
+## Every run
+
+"All misses" is `read_misses` of the summary line, which also counts the reads that A1 does not cover. Times are in ms.
+
+| Kind | Round | Seed | Result (exit code) | A1 misses in reads | All misses | Read p50 | Warm p99.9, worst 5 s | Write p50 |
+|---|---|---|---|---|---|---|---|---|
+| storm | 1 | 17796 | invalid (2) | 0 in 36,242 | 0 | 127.0 | 1056.8 | 143.4 |
+| storm | 1 | 33256 | invalid (2) | 0 in 37,226 | 0 | 124.4 | 1646.6 | 140.3 |
+| storm | 2 | 9999 | passed (0) | 0 in 36,613 | 0 | 122.4 | 1105.9 | 139.3 |
+| storm | 2 | 27061 | passed (0) | 0 in 36,517 | 0 | 117.8 | 1105.9 | 138.2 |
+| storm | 3 | 25490 | passed (0) | 0 in 36,975 | 0 | 118.3 | 1036.3 | 126.0 |
+| storm | 3 | 14055 | passed (0) | 0 in 37,426 | 0 | 113.2 | 1269.8 | 130.0 |
+| storm | 4 | 5109 | passed (0) | 0 in 36,511 | 0 | 116.2 | 1044.5 | 132.1 |
+| storm | 4 | 14795 | passed (0) | 0 in 37,814 | 0 | 119.8 | 991.2 | 132.1 |
+| storm | 5 | 1009 | passed (0) | 0 in 38,609 | 0 | 121.3 | 1146.9 | 135.2 |
+| storm | 5 | 31211 | passed (0) | 0 in 39,469 | 0 | 124.9 | 1196.0 | 139.3 |
+| storm | 6 | 33112 | passed (0) | 0 in 37,717 | 0 | 119.3 | 999.4 | 129.5 |
+| storm | 6 | 20935 | passed (0) | 0 in 35,318 | 0 | 118.3 | 1081.3 | 127.0 |
+| control | 1 | 6990 | invalid (2) | 0 in 14,009 | 0 | 115.2 | 974.8 | 67.6 |
+| control | 1 | 10773 | invalid (2) | 0 in 8,887 | 0 | 113.2 | 999.4 | 73.2 |
+| control | 2 | 11670 | passed (0) | 0 in 14,408 | 0 | 111.1 | 958.5 | 58.1 |
+| control | 2 | 6690 | passed (0) | 0 in 15,311 | 0 | 112.6 | 970.8 | 78.8 |
+| control | 3 | 13203 | passed (0) | 0 in 7,953 | 0 | 110.1 | 933.9 | 76.3 |
+| control | 3 | 16660 | passed (0) | 0 in 11,867 | 0 | 115.2 | 962.6 | 63.7 |
+| control | 4 | 22342 | passed (0) | 0 in 9,138 | 0 | 113.2 | 1097.7 | 43.8 |
+| control | 4 | 25385 | passed (0) | 0 in 10,759 | 0 | 109.6 | 1130.5 | 63.5 |
+| control | 5 | 5541 | passed (0) | 0 in 11,166 | 0 | 112.6 | 1187.8 | 42.8 |
+| control | 5 | 25025 | passed (0) | 0 in 11,552 | 0 | 111.1 | 1105.9 | 51.5 |
+| control | 6 | 33361 | passed (0) | 0 in 13,631 | 0 | 113.2 | 999.4 | 78.8 |
+| control | 6 | 14849 | passed (0) | 0 in 12,061 | 0 | 113.7 | 999.4 | 79.9 |
+| slow links | 1 | 30780 | invalid (1) | 0 in 109,430 | 0 | 91.1 | 1056.8 | 147.5 |
+| slow links | 1 | 6786 | invalid (1) | 0 in 112,296 | 0 | 92.7 | 966.7 | 148.5 |
+| slow links | 2 | 1477 | passed (0) | 0 in 107,558 | 0 | 89.6 | 1081.3 | 141.3 |
+| slow links | 2 | 18767 | passed (0) | 0 in 110,603 | 0 | 87.6 | 1163.3 | 141.3 |
+| slow links | 3 | 11952 | passed (0) | 0 in 103,226 | 0 | 90.6 | 1024.0 | 143.4 |
+| slow links | 3 | 33016 | passed (0) | 0 in 111,157 | 0 | 87.0 | 950.3 | 142.3 |
+| slow links | 4 | 2060 | passed (0) | 0 in 112,525 | 0 | 91.6 | 1196.0 | 146.4 |
+| slow links | 4 | 21580 | passed (0) | 0 in 107,781 | 0 | 88.1 | 1097.7 | 140.3 |
+| slow links | 5 | 28082 | passed (0) | 0 in 110,553 | 0 | 91.6 | 1032.2 | 143.4 |
+| slow links | 5 | 1079 | passed (0) | 0 in 105,653 | 0 | 90.1 | 1114.1 | 140.3 |
+| slow links | 6 | 19563 | passed (0) | 0 in 110,296 | 0 | 90.1 | 1114.1 | 144.4 |
+| slow links | 6 | 11137 | passed (0) | 0 in 102,237 | 0 | 89.6 | 1122.3 | 145.4 |
