@@ -69,7 +69,8 @@ The last four invalid runs had stalls of the whole machine, of 105 to 609 ms. [T
 ## Costs
 
 - Pings add up to 4 packets for each 64 bulk datagrams, and none below 320 of those a second.
-- While every round trip is slow for another reason, such as saturated processors, a node sends as few as 80 datagrams of maintenance a second. Rotations then take longer.
+- While most round trips are slow for another reason, such as saturated processors, a node sends as few as 80 datagrams of maintenance a second. Rotations then take longer. [A steady delay](bug-longer-route-stops-rotation.md) counts only for 2 to 4 s.
+- On 7 shared cores, an import of 60,000 keys of 1 KB took 5.8 and 5.9 s on 12 nodes, against 4.9 and 5.4 s, and 2.4 and 2.5 s on 3 nodes, against 2.2 and 2.5 s. That was with the first window that landed.
 - A sender does not see a queue on the link of its receiver. `statetransfer` therefore keeps its own limit at the receiver.
 
-**Tests.** `bulk_window_test.go`, `TestPageFetchYieldsToQueuesUntilItsLookupsHaveCostAsMuch`, `TestFragmentsThatMayWaitInAQueueAreNotRequested`, and `TestBlockOnSlowMachinesCausesNoRetryStorm/busy-network`.
+**Tests.** `bulk_window_test.go`, `TestPageFetchYieldsToQueuesUntilItsLookupsHaveCostAsMuch`, `TestFragmentsThatMayWaitInAQueueAreNotRequested`, and the limit on the misses of `TestBlockOnSlowMachinesCausesNoRetryStorm/busy-network`.
