@@ -617,6 +617,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | An overwritten doublewrite file went unnoticed | fixed | [overwritten-doublewrite-file](bug-overwritten-doublewrite-file.md) |
 | Revoking one's own stolen ID spared what the thief had created | fixed | [own-earlier-id-spares-descendants](bug-own-earlier-id-spares-descendants.md) |
 | `shiftkv changes` lost a change after a partial line in a pipe | fixed | [partial-line-in-pipe](bug-partial-line-in-pipe.md) |
+| Plain imports displaced a token's only job | fixed | [plain-imports-displace-job](bug-plain-imports-displace-job.md) |
 | A proxy can turn a write into a different, valid one | open | [plain-write-behind-proxy](bug-plain-write-behind-proxy.md) |
 | The playbook does not start stopped nodes that a group needs | open | [playbook-never-starts-stopped-nodes](bug-playbook-never-starts-stopped-nodes.md) |
 | The playbook does not restart an unready node first | open | [playbook-skips-unready-node](bug-playbook-skips-unready-node.md) |
@@ -641,6 +642,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A repeated undo did not save its missing record | fixed | [repeated-undo-without-record](bug-repeated-undo-without-record.md) |
 | A repeated small write without an ID rejects the relocation of its page | open | [repeated-write-rejects-relocation](bug-repeated-write-rejects-relocation.md) |
 | Revoking a first token silently spared what it had created | fixed | [replaced-first-token-spares-descendants](bug-replaced-first-token-spares-descendants.md) |
+| A killed restore that another command ends is forgotten | open | [replaced-restore-is-forgotten](bug-replaced-restore-is-forgotten.md) |
 | Requests without a token exceeded the memory limit | fixed | [requests-without-token-exceed-memory](bug-requests-without-token-exceed-memory.md) |
 | A reset lost writes that still existed, and said so only afterwards | fixed | [reset-acts-before-its-loss-is-known](bug-reset-acts-before-its-loss-is-known.md) |
 | A reset lost writes from long before the fault | open | [reset-loses-flushed-writes](bug-reset-loses-flushed-writes.md) |
@@ -656,6 +658,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | `--revoked-holder` of an earlier importer loses the kept tokens | open | [revoked-holder-drops-kept-imports](bug-revoked-holder-drops-kept-imports.md) |
 | `--revoked-holder` excluded tokens that the person never saw | fixed | [revoked-holder-excludes-replacement](bug-revoked-holder-excludes-replacement.md) |
 | The rollback counter missed old directories, and condemned intact ones | fixed | [rollback-counter-gaps](bug-rollback-counter-gaps.md) |
+| A named import had only the prefixes of its first part | fixed | [rollback-misses-named-import](bug-rollback-misses-named-import.md) |
 | The rollback of a plain import was "already complete" | fixed | [rollback-misses-plain-import](bug-rollback-misses-plain-import.md) |
 | A rollback of another token's import exited with 0 | fixed | [rollback-of-another-token](bug-rollback-of-another-token.md) |
 | A running follower did not rebuild a damaged index | fixed | [running-follower-keeps-damaged-index](bug-running-follower-keeps-damaged-index.md) |
