@@ -29,7 +29,32 @@ All six runs of round 1 were invalid. In that round the machine's virtual CPUs w
 and 1 to 5 s in the others. Host steal is thus the likely cause, but the harness's reason was not recorded.
 That round also has the worst tail, 1,647 ms.
 
-## Every run
+## Without the clients' slow period
+
+09c10e5c still had [a rule of the clients that was then removed](bug-slow-period-misses-blocked-reads.md). So 1c240d24 ran the same commands, five at a time on another 32-core machine.
+All 17 runs were valid, passed, and missed no read. That is fewer than ten of each kind.
+
+| Kind | Seeds | Read p50 | Warm p99.9, worst 5 s |
+|---|---|---|---|
+| storm | 501; 502; 503; 521; 522; 523 | 120; 123; 122; 123; 119; 119 | 991; 1262; 1114; 963; 1065; 1163 |
+| control | 541; 542; 543; 544; 561; 562; 563; 564 | 113; 112; 120; 115; 109; 116; 115; 112 | 1139; 958; 1442; 1008; 1122; 946; 1024; 1012 |
+| slow links | 581; 582; 583 | 89; 91; 89 | 1057; 1065; 1065 |
+
+## What stands in the way of the other targets
+
+| Target | Result | Obstacle, and its measurement |
+|---|---|---|
+| No storm after a stall | Missed | [The first hedge alone fills a link](bug-clients-fill-shared-link.md), and each rule against it gave up reads at blocked nodes. |
+| Writes yield before reads miss | Missed at six times their rate | [A refused write costs as many packets as an admitted one.](bug-excess-writes-fill-links.md) |
+| Three valid passes of `zone-loss` | None | [The generator lags at each return.](zone-loss.md#without-the-limit-on-sockets) |
+| Three valid passes of `overload` | None | [Hedges and connections precede any report.](overload-report.md#what-stands-in-the-way) |
+| A3 | Met for hot writes and a moving page | [An onset](bug-hot-shard-onset-loads-one-member.md) and [a wide moving range](bug-moving-hot-range.md) exceed it. |
+| A6 with full buffers | Unchanged | [Each option weakens the copies or their durability.](bug-maintenance-exceeds-limit.md) |
+| A median of 10 ms and a p99.9 of 120 ms | Missed | [The median trades against packets, and the tail waits for silent nodes.](bug-reads-miss-latency-targets.md) |
+| A write as cheap as at c3d337a | Only with 2 processors | [The profile is flat.](write-cost.md#compared-with-c3d337a-again) |
+| Fewer mechanisms against overload | None was deleted | The windows do not replace the spreading of puts or the receiver's limit on a transfer, and a model's link never recovered without the clients' throttle. |
+
+## Every run of 09c10e5c
 
 "All misses" is `read_misses` of the summary line, which also counts the reads that A1 does not cover. Times are in ms.
 
