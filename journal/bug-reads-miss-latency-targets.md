@@ -1,6 +1,6 @@
 # Reads miss their latency targets at the onset of a block
 
-**Open. Found by** `insider.yaml` on 256 nodes. The targets are a median of 10 ms, and a warm p99.9 of 120 ms in the worst 5 s. The median is 11.5 ms, and the p99.9 about 230 ms or more. No promise is broken.
+**Open. Found by** `insider.yaml` on 256 nodes. The targets are a median of 10 ms, and a warm p99.9 of 120 ms in the worst 5 s. [The median is 11 ms, and the p99.9 about 220 ms.](where-the-time-goes.md#256-nodes-after-the-changes-for-busy-links) No promise is broken.
 
 **The median** is mostly the wait for the next barrier, which [only more packets shorten](barrier-budget.md#the-limit).
 

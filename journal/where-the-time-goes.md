@@ -43,6 +43,29 @@ The coordinator's table in that report, in mean milliseconds:
 | 512 | 0.044% | 621 | 39.0 | 77.3 | 213 | 212 | 6.6 | 5.7 | 5.3 | 56.8 |
 | 1,024 | 0.0015% | 1,286 | 34.0 | 214 | 474 | 306 | 5.3 | 30.8 | 3.1 | 201 |
 
+## 256 nodes, after the changes for busy links
+
+`insider.yaml --duration 20s` ran alternately at `e1b54227` and `1003fd62` on an idle 32-core machine, each run with a new seed. All six were valid and passed, with no miss. The full size has not run with these changes.
+
+| | `e1b54227` | `1003fd62` |
+|---|---|---|
+| Median read | 17.3; 17.0; 17.2 ms | 10.9; 11.1; 10.9 ms |
+| Warm p99.9 in the worst 5 s | 228; 226; 225 ms | 216; 215; 219 ms |
+| Mean read at its coordinator, in the attack | 19.2; 17.0; 17.1 ms | 12.4; 12.3; 11.3 ms |
+| Of that, the barrier | 11.8; 11.2; 11.2 | 7.2; 6.8; 6.9 |
+| Transit | 2.3; 2.2; 2.2 | 1.8; 1.8; 1.6 |
+| Silent members and relays | 3.1; 1.7; 1.8 | 1.6; 2.0; 1.0 |
+| Fetches of values and pages | 0.6; 0.6; 0.5 | 0.4; 0.4; 0.4 |
+| Share of the reads over 128 ms | 0.18; 0.18; 0.10% | 0.02; 0.06; 0.07% |
+| Datagrams a read, before the attack | 6.5; 6.2; 6.3 | 6.7; 6.9; 6.6 |
+| The same, during it | 6.7; 6.6; 6.3 | 6.8; 6.7; 6.6 |
+| CPU time of all nodes for each read | 731; 761; 745 µs | 723; 765; 738 µs |
+| Median write | 56; 56; 57 ms | 55; 56; 56 ms |
+| A3 | 2.44; 2.26; 2.41 | 2.30; 2.44; 2.39 |
+| Idle share of the machine | 55; 55; 54% | 56; 53; 58% |
+
+Three round trips of about 1.7 ms, as the transit shows them, are 5 ms, so the median is about twice its limit. A read still mostly waits for its barrier. Those over 128 ms now wait almost only for silent relays: 124 to 129 of about 148 ms.
+
 ## Beyond the brief
 
 [With four times the rates](full-scale.md#four-times-the-rates) on 1,024 nodes, both runs were invalid. In the first, the mean read took 82 ms at its coordinator (101 ms in the second): the barrier 28.5, transit 24.8, fetches 13.7 and silent peers 10.5. The median machine was 41% idle, and a read cost 1,028 µs and 9.1 datagrams.
