@@ -264,3 +264,11 @@ The hosts took 2.6% of the median machine, and the worst generator lagged by 18 
 - S3 and S5 were not exercised: the scenario has no power loss, and no write had an unknown outcome. Nor was A2, because the run is shorter than the relocation period.
 - The write buffers started empty, and the writes follow Zipf's law, so the run does not refute [the calculated A6 with full buffers](maintenance-bytes.md#states-at-the-busiest-node).
 - **The hosts were quiet.** Twenty minutes earlier they took 10.6%, and the run at four times the rates missed 10 reads. The result does not show that the full size passes on such hosts.
+
+## Sixth series: as Jorvik would run it
+
+The only pass had no TLS, empty write buffers, no power loss, and 6 MiB of memory to spare. Barriers, appends and maintenance traffic have changed since.
+On one machine, 20 nodes ran the new scenario's options to their end. That machine cannot cut the power, or hold full shards. So these questions remain:
+
+1. Do full write buffers, TLS and a machine that rejoins after a power loss work on separate machines, and how much do the hosts take today? 256 nodes at the full size's density answer that, with a minute of each attack.
+2. Does `full-scale.yaml` pass with all three, and where does the time of its reads and writes go? Only 4,096 nodes can answer that.

@@ -1,10 +1,11 @@
 # The whole job, for several machines: 4,096 nodes with default settings, 200 million keys, 150,000 reads/s and 5,000
 # writes/s. 409 nodes are blocked for 5 minutes, and then 409 are flooded for 5 minutes at 25 times their normal rate.
-# Meanwhile 2% crash, and one machine's nodes are all killed and restarted. The schedule takes 826 s.
+# Meanwhile 2% crash, and one machine's nodes are all killed and restarted. Clients use TLS, and the write buffers start full.
+# The schedule takes 826 s.
 nodes: 4096
 duration: 10m
 
-cluster: {profiled_nodes: 4}
+cluster: {profiled_nodes: 4, tls: true}
 
 schedule:
   startup: 30s
@@ -17,6 +18,7 @@ schedule:
 keys:
   count: 200000000
   pregenerate: true
+  full_write_buffers: true
 
 workload:
   reads_per_node: 36.62

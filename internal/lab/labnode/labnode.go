@@ -1,5 +1,5 @@
 // Package labnode runs a production node, and adds only what the harness needs to observe it and to run a
-// control: counter samples, the waits of reads, a CPU profile, a signal that freezes the layout, and a disk that can be slow.
+// control: counter samples, the waits of requests, a CPU profile, a signal that freezes the layout, and a disk that can be slow.
 package labnode
 
 import (
@@ -139,7 +139,7 @@ func writeSamples(ctx context.Context, server *node.Node, heap *heapLogger, path
 		return err
 	}
 	incarnation, readTimes := uint64(time.Now().UnixMicro()), series.Counts{}
-	counter := observeReads(server)
+	counter := observeRequests(server)
 	for err == nil && timing.SleepUntil(ctx, time.Now().Truncate(time.Second).Add(time.Second)) {
 		heap.checkHeap()
 		var sample recording.Sample
@@ -152,16 +152,28 @@ func writeSamples(ctx context.Context, server *node.Node, heap *heapLogger, path
 	return errors.Join(err, file.Close())
 }
 
-// observeReads returns the counter that divides the time of the reads which server coordinates.
-func observeReads(server *node.Node) *series.Counter {
+// writeRoles names the observer and the wait of each api.WriteRole.
+var writeRoles = [...]struct {
+	observer series.Observer
+	waitName string
+}{
+	api.WriteCoordinator: {series.ObserverWriteCoordinator, "holders_and_lookup"},
+	api.WriteRelay:       {series.ObserverWriteRelay, "merge"},
+	api.WriteLeader:      {series.ObserverWriteLeader, "batch"},
+}
+
+// observeRequests returns the counter that divides the time of the reads which server coordinates, and of the writes that pass it.
+func observeRequests(server *node.Node) *series.Counter {
 	counter := &series.Counter{}
-	server.ObserveReads(func(latency time.Duration, waits wire.Waits) {
+	server.ObserveRequests(func(latency time.Duration, waits wire.Waits) {
 		group := counter.AddLatency(series.ObserverCoordinator, latency)
 		for cause, millis := range waits {
 			if millis > 0 {
 				counter.AddDuration(group, wire.WaitCause(cause).String(), time.Duration(millis)*time.Millisecond)
 			}
 		}
+	}, func(role api.WriteRole, latency, wait time.Duration) {
+		counter.AddDuration(counter.AddLatency(writeRoles[role].observer, latency), writeRoles[role].waitName, wait)
 	})
 	return counter
 }

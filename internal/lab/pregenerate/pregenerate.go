@@ -28,6 +28,8 @@ type Options struct {
 	Genesis       wire.Genesis
 	Keys          keyspace.Keyspace
 	MeanValueSize int
+	// FillsRecent is that of core.InitialLayout.
+	FillsRecent bool
 	// The shards get the results of WriteRate writes a second, whose keys follow ZipfExponent.
 	WriteRate, ZipfExponent float64
 	// StartsAt is when the nodes will start. The data counts as placed at Genesis.CreatedAt.
@@ -49,6 +51,7 @@ func WriteDataDirectories(ctx context.Context, options Options) (err error) {
 		loaders[id], localNodes = loader, append(localNodes, id)
 	}
 	layout := core.NewInitialLayout(&options.Genesis, options.StartsAt, localNodes)
+	layout.FillsRecent = options.FillsRecent
 	resultCounts := countResults(&options)
 	layout.EditState = func(state *wire.State) {
 		state.Results = core.DrawInitialResults(state.Shard, options.StartsAt, resultCounts[state.Shard])

@@ -25,7 +25,7 @@ type Sample struct {
 	Drops map[string]uint64 `json:"drops,omitempty"`
 	// Transport has the other counters of the transport.
 	Transport series.Counts `json:"transport,omitempty"`
-	// ReadTimes has the counts of series.ObserverCoordinator.
+	// ReadTimes has the counts of the observers in package series that are nodes.
 	ReadTimes series.Counts `json:"read_times,omitempty"`
 	// Datagrams counts the sent datagrams, by kind.
 	Datagrams map[string]uint64 `json:"datagrams,omitempty"`

@@ -22,7 +22,7 @@ func Evaluate(input Input) Report {
 	report := Report{
 		Scenario: input.Scenario, Seed: input.Seed, NodeCount: input.NodeCount, Parameters: input.Parameters,
 		IsControl: input.IsControl, Measurements: slices.Clone(input.Measurements), Status: StatusPassed,
-		Validity: decideValidity(&input), Followers: input.Followers,
+		Validity: decideValidity(&input), Followers: input.Followers, ClockError: input.ClockError,
 	}
 	if input.Checked == nil {
 		input.Checked, input.OperationCount = new(CheckPartition(input)), len(input.Operations)

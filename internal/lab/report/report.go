@@ -1,6 +1,8 @@
 package report
 
 import (
+	"time"
+
 	"github.com/jorvik-press/shiftkv/internal/lab/followcheck"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 )
@@ -40,6 +42,9 @@ type Report struct {
 	NodeCount  int               `json:"node_count"`
 	Parameters map[string]string `json:"parameters,omitempty"`
 	IsControl  bool              `json:"is_control"`
+
+	// ClockError bounds the difference between the clocks of the machines. The check orders no operations that are closer.
+	ClockError time.Duration `json:"clock_error_ns"`
 
 	Validity Validity `json:"validity"`
 	Status   Status   `json:"status"`

@@ -26,6 +26,9 @@ func FormatSummary(report Report) string {
 	text.WriteString(formatMisses(&report))
 	text.WriteString(report.formatMissCauses())
 	text.WriteString(formatDatagrams(report.Datagrams))
+	load := &report.Load
+	fmt.Fprintf(&text, "load ratio in the worst 10 s: %.2f in requests, %.2f in bytes, %.2f in CPU time; %.2f in the requests of the worst second; clock error %v\n",
+		load.RequestRatio.Ratio, load.ByteRatio.Ratio, load.CPURatio.Ratio, load.OneSecondRatio.Ratio, report.ClockError)
 	fmt.Fprintln(&text, report.Validity)
 	fmt.Fprintln(&text, strings.ToUpper(formatStatus(report.Status)))
 	for _, reason := range report.Reasons {

@@ -34,7 +34,7 @@ var (
 	loadFigures = slices.Concat(stateFigures, listCoreShareFigures("harness", "node"))
 )
 
-// formatTimeUsage shows where the time of the machines and of the reads went.
+// formatTimeUsage shows where the time of the machines and of the requests went.
 func (r *Report) formatTimeUsage() string {
 	var text strings.Builder
 	r.writePhaseTable(&text)
@@ -44,7 +44,10 @@ func (r *Report) formatTimeUsage() string {
 		writeSeriesTable(&text, role.title+" in the attack phase, shares of their cores: median/p90/maximum", []seriesRow{attack}, role.listSpreadColumns(attack))
 	}
 	for _, observer := range []series.Observer{series.ObserverReader, series.ObserverCoordinator} {
-		writeLatencyTable(&text, observer, attack.total)
+		writeLatencyTable(&text, "reads", observer, attack.total)
+	}
+	for _, observer := range []series.Observer{series.ObserverWriteCoordinator, series.ObserverWriteRelay, series.ObserverWriteLeader} {
+		writeLatencyTable(&text, "writes", observer, attack.total)
 	}
 	return text.String()
 }
@@ -107,8 +110,8 @@ func formatPhaseRow(name string, usages []PhaseUsage, median PhaseUsage) []strin
 	return cells
 }
 
-// writeLatencyTable gives the mean parts of a read for each latency class, and for all reads.
-func writeLatencyTable(output io.Writer, observer series.Observer, counts series.Counts) {
+// writeLatencyTable gives the mean parts of a request for each latency class, and for all requests.
+func writeLatencyTable(output io.Writer, requests string, observer series.Observer, counts series.Counts) {
 	classes, all := make([]series.Counts, len(series.LatencyClasses)), series.Counts{}
 	for index, least := range series.LatencyClasses {
 		group := observer.GetGroup(least)
@@ -133,5 +136,6 @@ func writeLatencyTable(output io.Writer, observer series.Observer, counts series
 			rows = append(rows, formatRow(strconv.FormatInt(series.LatencyClasses[index].Milliseconds(), 10), class))
 		}
 	}
-	writeTable(output, fmt.Sprintf("Reads of the attack phase at their %s, by latency: mean ms", observer), append([]string{"from_ms", "reads_%"}, parts...), append(rows, formatRow("all", all)))
+	writeTable(output, fmt.Sprintf("The %s of the attack phase at their %s, by latency: mean ms", requests, observer),
+		append([]string{"from_ms", requests + "_%"}, parts...), append(rows, formatRow("all", all)))
 }

@@ -18,7 +18,7 @@ func (r *runner) pregenerateKeys(ctx context.Context) error {
 	options := pregenerate.Options{
 		Genesis: r.cluster.BuildGenesis(), Keys: keyspace.Keyspace{Seed: r.Scenario.Seed, PreloadedCount: keys.Count},
 		WriteRate: r.Scenario.Workload.WritesPerNode * float64(r.Scenario.NodeCount), ZipfExponent: r.Scenario.Workload.ZipfExponent,
-		MeanValueSize: keys.MeanValueSize, StartsAt: wire.NewTimestamp(r.StartTime), DataDirectories: map[wire.NodeID]string{},
+		MeanValueSize: keys.MeanValueSize, FillsRecent: keys.HasFullWriteBuffers, StartsAt: wire.NewTimestamp(r.StartTime), DataDirectories: map[wire.NodeID]string{},
 	}
 	for _, node := range r.localNodes {
 		options.DataDirectories[node.ID] = r.cluster.GetDataDirectory(node.ID)

@@ -117,6 +117,8 @@ type Keys struct {
 	SweepCount int `yaml:"sweep_count"`
 	// IsPregenerated writes the keys into the data directories before the nodes start, in place of the preload.
 	IsPregenerated bool `yaml:"pregenerate"`
+	// HasFullWriteBuffers leaves as many pregenerated records unflushed as hours of writes would.
+	HasFullWriteBuffers bool `yaml:"full_write_buffers"`
 	// LargeCount is the number of least-read keys whose values have the maximum size.
 	LargeCount int `yaml:"large_count"`
 }

@@ -112,6 +112,7 @@ func (v validator) validateKeys(keys Keys) {
 	requireRange(v, "mean_value_size", keys.MeanValueSize, history.MinValueSize, wire.MaxValueSize)
 	requireRange(v, "snapshot_count", keys.SnapshotCount, 0, maxKeyCount)
 	v.require(!keys.IsPregenerated || keys.LargeCount == 0, "large_count", keys.LargeCount, "0 with keys.pregenerate")
+	v.require(keys.IsPregenerated || !keys.HasFullWriteBuffers, "full_write_buffers", keys.HasFullWriteBuffers, "false without keys.pregenerate")
 	requireRange(v, "large_count", keys.LargeCount, 0, max(0, keys.Count-1))
 	requireRange(v, "sweep_count", keys.SweepCount, 0, maxKeyCount)
 }

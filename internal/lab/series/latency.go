@@ -5,13 +5,20 @@ import (
 	"time"
 )
 
-// Observer is the place at which the latency of a read is measured.
+// Observer is the place at which the latency of a request is measured.
 type Observer string
 
-// The observers.
+// The observers of reads.
 const (
 	ObserverReader      Observer = "reader"
 	ObserverCoordinator Observer = "coordinator"
+)
+
+// The observers of writes.
+const (
+	ObserverWriteCoordinator Observer = "write_coordinator"
+	ObserverWriteRelay       Observer = "write_relay"
+	ObserverWriteLeader      Observer = "write_leader"
 )
 
 // The events that every latency class has. Its other events are parts of the latency. Durations are in microseconds.
@@ -33,7 +40,7 @@ func (o Observer) GetGroup(latency time.Duration) string {
 	return string(o) + "_from_" + strconv.FormatInt(class.Milliseconds(), 10) + "_ms"
 }
 
-// AddLatency counts a read in its latency class, and returns the group to which AddDuration adds its parts.
+// AddLatency counts a request in its latency class, and returns the group to which AddDuration adds its parts.
 func (c *Counter) AddLatency(observer Observer, latency time.Duration) (group string) {
 	group = observer.GetGroup(latency)
 	c.AddCount(group, EventCount, 1)

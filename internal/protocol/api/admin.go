@@ -253,3 +253,16 @@ type Counters struct {
 
 // ReadObserver takes the latency of a read at its coordinator, and its division among the causes.
 type ReadObserver func(latency time.Duration, waits wire.Waits)
+
+// WriteRole is the part of a node in a write.
+type WriteRole uint8
+
+// The roles. Each has one wait: for the holders and the lookup, for the merge with other writes of the key, and for the next append.
+const (
+	WriteCoordinator WriteRole = iota
+	WriteRelay
+	WriteLeader
+)
+
+// WriteObserver takes the time that a write has spent at a node, and the part of it that was the wait of role.
+type WriteObserver func(role WriteRole, latency, wait time.Duration)

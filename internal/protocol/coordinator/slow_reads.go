@@ -24,15 +24,15 @@ const (
 type slowReadLog struct {
 	endpoint  *rpc.Endpoint
 	nextLogAt [wire.WaitCauseCount]time.Duration
-	// observer is nil unless ObserveReads was called.
+	// observer is nil unless ObserveRequests was called.
 	observer api.ReadObserver
 }
 
-// ObserveReads passes every later read to observer, and makes this node report waits from 1 ms on. That shows where a typical
+// ObserveRequests passes every later read and write to an observer, and makes this node report waits from 1 ms on. That shows where a typical
 // read's time goes (journal/where-the-time-goes.md). Only the harness calls it, because it adds 22 bytes to most replies, and
 // short waits in a log would tell a local peer from a remote one.
-func (c *Coordinator) ObserveReads(observer api.ReadObserver) {
-	c.slowReads.observer, c.endpoint.MinReportedWait = observer, time.Millisecond
+func (c *Coordinator) ObserveRequests(observeRead api.ReadObserver, observeWrite api.WriteObserver) {
+	c.slowReads.observer, c.endpoint.ObserveWrite, c.endpoint.MinReportedWait = observeRead, observeWrite, time.Millisecond
 }
 
 // recordRead takes the outcome of every read.

@@ -3,6 +3,7 @@ package core
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -28,6 +29,8 @@ const initialTableLength = 8192
 type InitialLayout struct {
 	// EditState, unless nil, may add to the state of each shard before it is stored.
 	EditState func(*wire.State)
+	// FillsRecent moves records from the pages to recent, which is then as full as after hours of writes.
+	FillsRecent bool
 
 	genesis  *wire.Genesis
 	startsAt wire.Timestamp
@@ -82,6 +85,9 @@ type shardBuilder struct {
 	batchStart int
 	// hasLocalMember means that the page table is needed, and with it every digest.
 	hasLocalMember bool
+	// recent holds the records that no page has. meanRecentCount of them belong to the range of each page.
+	recent          []wire.Record
+	meanRecentCount float64
 }
 
 // BuildShard passes the disk records of shard to storeRecords: each local node's copies, and the state of the first
@@ -113,7 +119,7 @@ func (l *InitialLayout) BuildShard(shard wire.ShardID, content InitialContent, s
 		return nil
 	}
 	if len(pages) > 0 {
-		snapshot.Pages = pages
+		snapshot.Pages, snapshot.Recent = pages, b.recent
 	}
 	if l.EditState != nil {
 		l.EditState(snapshot)
@@ -168,9 +174,17 @@ func (b *shardBuilder) appendPages(pages []wire.Page, start, end int) []wire.Pag
 			record.Inline = b.content.GetValue(start + offset)
 		}
 	}
-	for _, run := range page.SplitRecords(records, index.DefaultPageSize) {
+	runs := page.SplitRecords(records, index.DefaultPageSize)
+	if b.FillsRecent && start == 0 {
+		pageCount := float64(len(runs)) * float64(b.content.GetCount()) / float64(len(records))
+		// A shard flushes a sixteenth of its budget whenever it has reached that.
+		recentSize := index.GetRecentBudget(pageCount) * (1 - rand.New(b.random).Float64()/16)
+		b.meanRecentCount = recentSize / pageCount / float64(page.GetRecordSize(&records[0]))
+	}
+	for _, run := range runs {
+		paged := run[:len(run)-b.drawRecentCount(len(run))]
 		row := wire.Page{
-			RecordCount: len(run), OldestEpoch: 1, OldestPlacedAt: b.genesis.CreatedAt, MinCopyCount: uint8(b.roster.CopyCount), CountedVersion: 1,
+			RecordCount: len(paged), OldestEpoch: 1, OldestPlacedAt: b.genesis.CreatedAt, MinCopyCount: uint8(b.roster.CopyCount), CountedVersion: 1,
 		}
 		if start > 0 {
 			row.Start = page.GetShortestSeparator(b.content.GetKey(start-1), run[0].Key)
@@ -183,9 +197,21 @@ func (b *shardBuilder) appendPages(pages []wire.Page, start, end int) []wire.Pag
 			}
 		}
 		if isPageNeeded {
-			b.storeObject(&row.Object, page.Encode(run))
+			b.storeObject(&row.Object, page.Encode(paged))
+		}
+		if b.hasLocalMember {
+			b.recent = append(b.recent, run[len(paged):]...)
 		}
 		pages, start = append(pages, row), start+len(run)
 	}
 	return pages
+}
+
+// drawRecentCount returns how many of a range's recordCount records are in recent. The fullest ranges are flushed
+// first, so every count below that of a flush is about equally common.
+func (b *shardBuilder) drawRecentCount(recordCount int) int {
+	if !b.FillsRecent {
+		return 0
+	}
+	return min(int(math.Round(2*b.meanRecentCount*rand.New(b.random).Float64())), recordCount/2)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -46,3 +47,34 @@ func TestInitialLayoutOfANodeDoesNotDependOnTheOtherLocalNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestFilledRecentReachesItsBudgetAndKeepsEveryKey(t *testing.T) {
+	genesis := &wire.Genesis{ClusterID: wire.ClusterID{1}, CreatedAt: 1 << 40, ShardCount: 1, Nodes: []wire.Node{{PublicKeys: []wire.PublicKey{{1}}}}}
+	const content = uniformContent(200_000)
+	layout := NewInitialLayout(genesis, genesis.CreatedAt, []wire.NodeID{0})
+	var snapshot *wire.State
+	layout.FillsRecent, layout.EditState = true, func(built *wire.State) { snapshot = built }
+	if err := layout.BuildShard(1, content, func(wire.NodeID, []env.Mutation) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	state, err := index.LoadState(snapshot)
+	if err != nil {
+		t.Fatal(err)
+	}
+	recordCount := len(snapshot.Recent)
+	for _, row := range snapshot.Pages {
+		recordCount += row.RecordCount
+	}
+	share := float64(state.GetRecentSize()) / index.GetRecentBudget(float64(state.GetPageCount()))
+	if recordCount != content.GetCount() || share < 0.9 || share > 1.05 {
+		t.Errorf("%d records, and recent has %.2f of its budget, expected %d and 0.9 to 1.05", recordCount, share, content)
+	}
+}
+
+// uniformContent has as many keys as its value, with values that are too large to be inline.
+type uniformContent int
+
+func (c uniformContent) GetCount() int           { return int(c) }
+func (c uniformContent) GetKey(index int) string { return fmt.Sprintf("key-%06d", index) }
+func (c uniformContent) GetValueSize(int) int    { return index.DefaultInlineValueSize + 1 }
+func (c uniformContent) GetValue(int) []byte     { return make([]byte, c.GetValueSize(0)) }

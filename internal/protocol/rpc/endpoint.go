@@ -24,6 +24,8 @@ type Endpoint struct {
 	RoundTrip   RoundTrips
 	// MinReportedWait is the shortest wait that replies and logs contain.
 	MinReportedWait time.Duration
+	// ObserveWrite does nothing, except in the harness.
+	ObserveWrite api.WriteObserver
 
 	handlers      map[reflect.Type]func(Caller, wire.Value)
 	calls         map[uint64]*call
@@ -79,6 +81,7 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 		formats:       newFormatState(wire.FormatVersion, ""),
 
 		MinReportedWait: minLongWait,
+		ObserveWrite:    func(api.WriteRole, time.Duration, time.Duration) {},
 	}
 	e.deferredSync.Disk, e.Disk = environment.Disk, &e.deferredSync
 	e.writeQueue, e.maintenanceQueue = newBulkQueue(e, false), newBulkQueue(e, true)

@@ -196,6 +196,7 @@ func (q *proposalQueue) flushEntries() {
 func (q *proposalQueue) startBatch(appendAt time.Duration) {
 	q.entries, q.encodeSeal, q.hasUrgentEntry, q.mergedCount = nil, nil, false, 0
 	q.nextAppendAt, q.lingerUntil = appendAt, appendAt
+	q.proposers.recordAppend()
 }
 
 func (q *proposalQueue) scheduleFlush(appendAt time.Duration) {

@@ -259,9 +259,9 @@ func (n *Node) SetLayoutFrozen(isFrozen bool) {
 	n.loop.Run(func() { n.core.SetLayoutFrozen(isFrozen) })
 }
 
-// ObserveReads passes every later read to observer, in the event loop. It makes replies larger, so it exists only for the harness.
-func (n *Node) ObserveReads(observer api.ReadObserver) {
-	n.loop.Run(func() { n.core.ObserveReads(observer) })
+// ObserveRequests passes every later read and write to an observer, in the event loop. It makes replies larger, so it exists only for the harness.
+func (n *Node) ObserveRequests(observeRead api.ReadObserver, observeWrite api.WriteObserver) {
+	n.loop.Run(func() { n.core.ObserveRequests(observeRead, observeWrite) })
 }
 
 // GetClientRequestCount returns the number of requests that the public listener has received.
