@@ -13,7 +13,8 @@ Storing it as an ordinary deletion would have skipped the confirmation, and dele
 **Cost.** One more synced write for each swap or overwrite, on nearly full disks in groups with a critical zone.
 
 **Open.** A node that is killed between a commit and that sync still leaves the commit's objects to the watermark, with or without a critical zone.
+A value that is still in the change feed is [deleted when its change expires](bug-lost-disk-leaks-feed-space.md), so this concerns older values.
 Only the leader queues them, and a member that applies the entry later does not. No fix was attempted: every member would have to store the deletions, or a new leader repeat them, and a wrong deletion loses data.
 
 **Tests.** `TestNearlyFullNodeKeepsUnconfirmedDeletionsAcrossARestart`, which also restarts the node before, during and after a reset.
-`TestFullClusterCollectsAValueAfterACrashAtItsDelete` is the expected failure. It also requires the collection if the kill comes 1 s later.
+`TestFullClusterCollectsAValueAfterACrashAtItsDelete` is the expected failure. It also requires the collection if the kill comes 1 s later, or the value is in the feed.

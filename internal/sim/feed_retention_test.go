@@ -1,15 +1,14 @@
 package sim_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
 // No segment is stored, as if the writes were faster than the segments.
@@ -116,19 +115,37 @@ func TestCompleteUntilOmitsTheLeadOfTheReadersClock(t *testing.T) {
 }
 
 func TestLostDiskLeavesNoSupersededValueBehind(t *testing.T) {
-	config := newFeedConfig()
-	config.NodeCount, config.Settings.FeedRetention = 5, time.Minute
-	f := startFixture(t, config)
-	for range 20 {
-		f.save(f.NewPut(0, objectSize))
+	const retention = time.Minute
+	for name, loseDisks := range map[string]func(*fixture){
+		"the leader's disk": func(f *fixture) { f.restartWithEmptyDisks(f.getLeader()) },
+		"the leader beyond the retention": func(f *fixture) {
+			leader := f.getLeader()
+			f.Crash(leader)
+			f.RunFor(3 * retention)
+			f.restartWithEmptyDisks(leader)
+		},
+		"each disk in turn": func(f *fixture) {
+			for _, node := range f.ListNodes() {
+				f.restartWithEmptyDisks(node)
+				f.RunFor(5 * time.Second)
+				f.rotate(1)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := newFeedConfig()
+			config.NodeCount, config.Settings.FeedRetention = 5, retention
+			f := startFixture(t, config)
+			var write *sim.Write
+			for range 20 {
+				write = f.save(f.NewPut(0, objectSize))
+			}
+			f.RunFor(5 * time.Second)
+			loseDisks(f)
+			f.RunFor(5 * retention)
+			f.syncDisks(f.ListNodes())
+			f.require(f.countStoredValues() == 1, "the disks have %d values of one key after the retention", f.countStoredValues())
+			f.requireValue(f.getLeader(), 0, write)
+		})
 	}
-	f.RunFor(5 * time.Second)
-	f.restartWithEmptyDisks(f.getLeader())
-	f.RunFor(5 * config.Settings.FeedRetention)
-	f.syncDisks(f.ListNodes())
-	var violation error
-	if count := f.countStoredValues(); count > 1 {
-		violation = fmt.Errorf("the disks have %d values of one key after the retention", count)
-	}
-	knownbug.ExpectFailure(t, "bug-lost-disk-leaks-feed-space", violation)
 }

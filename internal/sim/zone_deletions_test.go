@@ -135,16 +135,19 @@ func TestNearlyFullNodeKeepsUnconfirmedDeletionsAcrossARestart(t *testing.T) {
 
 func TestFullClusterCollectsAValueAfterACrashAtItsDelete(t *testing.T) {
 	for _, hasCriticalZone := range []bool{false, true} {
-		if err := checkCollectionAfterCrash(t, hasCriticalZone, time.Second); err != nil {
+		if err := checkCollectionAfterCrash(t, hasCriticalZone, 0, time.Second); err != nil {
 			t.Errorf("with hasCriticalZone %t and a crash 1 s after the commit, %v", hasCriticalZone, err)
 		}
-		knownbug.ExpectFailure(t, "bug-restart-loses-zone-deletions", checkCollectionAfterCrash(t, hasCriticalZone, 0))
+		if err := checkCollectionAfterCrash(t, hasCriticalZone, 0, 0); err != nil {
+			t.Errorf("with hasCriticalZone %t and a value that is in the feed, %v", hasCriticalZone, err)
+		}
 	}
+	knownbug.ExpectFailure(t, "bug-restart-loses-zone-deletions", checkCollectionAfterCrash(t, true, time.Minute, 0))
 }
 
 // checkCollectionAfterCrash restarts the leader crashDelay after it has saved the delete of one of two values. The sync that
-// follows the commit takes 100 ms.
-func checkCollectionAfterCrash(t *testing.T, hasCriticalZone bool, crashDelay time.Duration) error {
+// follows the commit takes 100 ms. The disks are full for fullDuration before the delete, which expires the feed.
+func checkCollectionAfterCrash(t *testing.T, hasCriticalZone bool, fullDuration, crashDelay time.Duration) error {
 	f := startFixture(t, newCopiesConfig(3))
 	leader := f.getLeader()
 	if hasCriticalZone {
@@ -153,6 +156,7 @@ func checkCollectionAfterCrash(t *testing.T, hasCriticalZone bool, crashDelay ti
 	f.putKeys(2, objectSize)
 	f.RunFor(time.Second)
 	f.setSpaceLevel(env.SpaceLow, f.ListNodes())
+	f.RunFor(fullDuration)
 	write, disk := f.NewDelete(0), f.GetMachine(leader).Disk
 	syncCount, isSaved := disk.SyncCount, false
 	f.StartAttempt(leader, write, func(_ api.WriteResult, err error) { isSaved = err == nil })

@@ -1,6 +1,6 @@
 // Package feed keeps and serves the change feed. The state machine numbers each shard's changes, and holds the newest in
-// its tail (index.ChangeLog). The keeper of a member moves them to segments in the p-store, and expires
-// them. A Reader on any node answers a consumer, whose cursor is its only state.
+// its tail (index.ChangeLog). The keeper of a member moves them to segments in the p-store, and the leader's
+// expirer ends their retention. A Reader on any node answers a consumer, whose cursor is its only state.
 package feed
 
 import (
@@ -27,18 +27,20 @@ const (
 type Feed struct {
 	Reader
 	Refiller
-	keeper keeper
-	mover  mover
+	keeper  keeper
+	mover   mover
+	expirer expirer
 }
 
 // New registers the handler of a member. The least segment has about segmentSize bytes.
-func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, store *tstore.Store, groups *groupclient.Client, segmentSize int) *Feed {
+func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, store *tstore.Store, groups *groupclient.Client, collector ValueCollector, segmentSize int) *Feed {
 	serveChanges(endpoint, store)
 	shared, shardCount := services{endpoint, shards, objects, groups}, shards.GetShardCount()+1
 	return &Feed{
 		Reader: Reader{shared}, Refiller: Refiller{services: shared},
-		keeper: keeper{services: shared, segmentSize: segmentSize, nextPlanAt: make([]time.Duration, shardCount)},
-		mover:  mover{services: shared, nextPlanAt: make([]time.Duration, shardCount), passes: make([]movePasses, shardCount)},
+		keeper:  keeper{services: shared, segmentSize: segmentSize, nextPlanAt: make([]time.Duration, shardCount)},
+		mover:   mover{services: shared, nextPlanAt: make([]time.Duration, shardCount), passes: make([]movePasses, shardCount)},
+		expirer: expirer{services: shared, store: store, collector: collector, nextPlanAt: make([]time.Duration, shardCount)},
 	}
 }
 
@@ -48,6 +50,7 @@ func (f *Feed) Schedule(state *index.State, isLeader bool) {
 	if (log.GetSegmentCount() > 0 || log.GetTailSize() > 0) && f.keeper.directory.Catalog.Version >= state.Metadata.CatalogVersion {
 		if f.keeper.schedule(state, isLeader); isLeader {
 			f.mover.schedule(state)
+			f.expirer.schedule(state)
 		}
 	}
 }

@@ -25,14 +25,9 @@ const (
 	segmentSyncDelay = 200 * time.Millisecond
 	// planInterval is the least time between two passes over a shard's log.
 	planInterval = 50 * time.Millisecond
-	// An update that only expires changes waits until the oldest is overdue by the retention over expirySlackDivisor.
-	expirySlackDivisor = 16
-	// shortageRetention lets a consumer that has caught up continue while disks are nearly full.
-	shortageRetention = 10 * time.Second
 )
 
-// keeper moves the tails of this node's shards to segments, and as a leader expires their changes. If it falls far
-// behind, the leader delays writes.
+// keeper moves the tails of this node's shards to segments. If it falls far behind, the leader delays writes.
 type keeper struct {
 	services
 	segmentSize int
@@ -46,11 +41,8 @@ func (k *keeper) schedule(state *index.State, isLeader bool) {
 		return
 	}
 	k.nextPlanAt[shard] = now + planInterval
-	expiredSequence, isOverdue, runs := uint64(0), false, k.selectRuns(state, isLeader)
-	if isLeader {
-		expiredSequence, isOverdue = k.findExpiredChanges(state.GetChangeLog())
-	}
-	if len(runs) == 0 && !isOverdue {
+	runs := k.selectRuns(state, isLeader)
+	if len(runs) == 0 {
 		return
 	}
 	k.nextPlanAt[shard] = math.MaxInt64
@@ -64,7 +56,7 @@ func (k *keeper) schedule(state *index.State, isLeader bool) {
 			done(err)
 		})
 	}, func(err error) {
-		if u.body.ExpiredSequence = expiredSequence; err == nil {
+		if err == nil {
 			u.body.Segments = segments
 		} else {
 			for index := range segments {
@@ -77,23 +69,6 @@ func (k *keeper) schedule(state *index.State, isLeader bool) {
 			}
 		})
 	})
-}
-
-// findExpiredChanges returns the wire.FeedUpdate.ExpiredSequence of the present, and whether it needs an update of its own.
-func (k *keeper) findExpiredChanges(log *index.ChangeLog) (expiredSequence uint64, isOverdue bool) {
-	retention := k.directory.Catalog.Settings.GetFeedRetention()
-	if k.objects.IsSpaceShort() {
-		retention = min(retention, shortageRetention)
-	}
-	// One wrong clock must not expire the feed.
-	now, isExpired := k.endpoint.GetClusterTime()
-	log.AscendTimes(func(sequence uint64, changedAt wire.Timestamp) bool {
-		if isExpired = isExpired && changedAt.IsOutsideRetention(now, retention); isExpired {
-			expiredSequence, isOverdue = sequence, isOverdue || changedAt.IsOutsideRetention(now, retention+retention/expirySlackDivisor)
-		}
-		return isExpired
-	})
-	return expiredSequence, isOverdue
 }
 
 // hasTurn reports whether this member stores the segments now. The leader of a large group is its busiest node, and

@@ -9,14 +9,14 @@ import (
 // CollectUnstoredValues takes index.Effect.Unstored, and the state after that entry.
 func (m *Maintainer) CollectUnstoredValues(state *index.State, records []wire.Record) {
 	for _, record := range records {
-		m.deleteUnlessCurrent(state, record.Key, record.Value, func(error) {})
+		m.DeleteUnlessCurrent(state, record.Key, record.Value, func(error) {})
 	}
 }
 
-// deleteUnlessCurrent requires a state in which the write of value is settled. Unless recent or the page of key refers to
+// DeleteUnlessCurrent requires a state in which the write of value is settled. Unless recent or the page of key refers to
 // value there, no later state will. A page keeps its value even behind a record in recent: before wire.SafetyFormat, a
 // delayed swap can remove that record. The swap that merges the record deletes the value.
-func (m *Maintainer) deleteUnlessCurrent(state *index.State, key string, value *wire.Reference, done func(error)) {
+func (m *Maintainer) DeleteUnlessCurrent(state *index.State, key string, value *wire.Reference, done func(error)) {
 	shard := state.Shard
 	if recent := state.FindRecent(key); recent != nil && index.RefersTo(recent, value) {
 		done(nil)
@@ -37,7 +37,7 @@ func (m *Maintainer) handleReleaseValue(caller rpc.Caller, request *wire.Release
 			caller.Reply(undecided)
 			return
 		}
-		m.deleteUnlessCurrent(state, request.Key, &request.Value, func(err error) {
+		m.DeleteUnlessCurrent(state, request.Key, &request.Value, func(err error) {
 			if err != nil {
 				caller.Reply(undecided)
 			} else {
@@ -51,4 +51,9 @@ func (m *Maintainer) handleAdmission(caller rpc.Caller, request *wire.AdmissionR
 	m.store.ServeBehindBarrier(caller, request.Group, func(state *index.State) {
 		caller.Reply(&wire.Result{Status: state.GetAdmissionStatus(&request.Write, request.Token)})
 	})
+}
+
+// HasDeletionCapacity reports that the queues of deletions in memory are less than half full.
+func (m *Maintainer) HasDeletionCapacity() bool {
+	return m.unconfirmedDeletionCount < maxUnconfirmedDeletions/2 && m.objects.HasDeletionCapacity()
 }

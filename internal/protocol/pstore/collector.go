@@ -93,6 +93,9 @@ func (s *Store) queueDeletion(holder wire.NodeID, deletion wire.Deletion) {
 	}
 }
 
+// HasDeletionCapacity reports that the current generation of deletions is less than half full.
+func (s *Store) HasDeletionCapacity() bool { return s.collector.fillingCount < maxQueuedDeletions/2 }
+
 func (s *Store) getFillDelay() time.Duration {
 	return s.collector.delay * time.Duration(max(1, len(s.directory.Catalog.Roster.Order)/nodesPerFillDelay))
 }
