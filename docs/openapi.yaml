@@ -1265,10 +1265,17 @@ components:
       required: [run, max_generation, time, is_disk_full]
       properties:
         run: {$ref: "#/components/schemas/RestoreRun"}
+        replaced_runs: {type: array, items: {$ref: "#/components/schemas/ReplacedRestore"}}
         max_generation: {type: integer}
         time: {type: integer, format: int64}
         is_disk_full: {type: boolean}
         are_holders_unavailable: {type: boolean}
+    ReplacedRestore:
+      type: object
+      required: [id, job]
+      properties:
+        id: {type: string}
+        job: {type: string}
     RestoreRun:
       type: object
       required: [generation, id, job, phase]

@@ -5,7 +5,7 @@ Partly open. [The design](jobs.md) predicted two cases, and an independent test 
 | The record was | State | Test |
 |---|---|---|
 | Another token's | Refused, because a token [sees the jobs that share its keys](jobs.md#the-jobs-of-other-tokens). | `TestRepetitionWithAnotherTokenKeepsLaterWrites` |
-| Replaced by another restore of all shards | Refused. A restore first copies the catalog's job to the shards, as a finished run. That needs no list in the catalog. A closed or full shard misses the copy, so that it cannot block a restore. | `TestRepetitionOfAnEarlierRestoreKeepsLaterWrites` |
+| Replaced by another restore of all shards | Refused, because [the catalog keeps it](bug-replaced-restore-is-forgotten.md). | `TestRepetitionOfAnEarlierRestoreKeepsLaterWrites` |
 | Expired after 72 hours, or displaced by 128 later jobs | Open | `TestRepetitionOfADisplacedJobKeepsLaterWrites`, an expected failure |
 
 **Why the last is open.** Such a command equals the first import of a new file in all that the cluster still knows. Telling them apart takes a record of every job for ever, in state that each member holds in memory.

@@ -1,11 +1,16 @@
-# A killed restore that another command ends is forgotten
+# A killed restore that another command ended was forgotten
 
-Open. It was found by an independent test of jobs: `restore_completed_without_delete_flag`.
+Fixed from format 8 on. It was found by an independent test of jobs: `restore_completed_without_delete_flag`.
 
-**Symptom.** A restore of all shards is killed while it imports. The same command without `--delete-extra-keys`, the restore of another backup, or `backup abort-restore` opens the cluster. The first command then runs as a new job, overwrites and deletes the later writes, and exits with 0.
+**Symptom.** A restore of all shards was killed while it imported. The same command without `--delete-extra-keys`, the restore of another backup, or `backup abort-restore` opened the cluster. The first command then ran as a new job, overwrote and deleted the later writes, and exited with 0.
 
-**Cause.** The catalog has only the last restore. `checkNotReplaced` [copies its job to the shards](bug-forgotten-job.md) only from `RestoreOpening` on, and an abort replaces the job by `aborted`.
+**Cause.** The catalog had only the last restore. The next restore's command copied that job to the shards, but only from `RestoreOpening` on, because closed shards refuse the copy. An abort copied nothing, not even a complete restore.
 
-**Why it is open.** In the earlier phases the shards are closed, and refuse the run that would hold the copy. A copy after the opening is lost if the second command is killed too. A fix needs the replaced jobs in the catalog, or closed shards that accept such a record, and both change the format. Neither was built.
+**Fix.** The invariant is that the commit which replaces a job also records it. The node does that in `UpdateRestoreRecord`, for every phase and every client, and a command whose job is in `Restore.ReplacedRuns` is refused.
+The start of a run is conditional on the record that the command has checked. The copy to the shards is deleted, with its expiry after 72 hours and its loss in a full shard.
 
-**Test.** The expected failure `TestRepetitionOfARestoreThatAnotherCommandHasEndedKeepsLaterWrites`.
+**Cost.** The catalog's record grows by about 100 bytes for each of the last 128 restores. To repeat a restore with `--overwrite` after `abort-restore` or another restore, the operator needs `--job NAME`.
+
+**Limit.** Format 7 has no field for the list, so until the finalization the cluster knows only its last restore, as the previous release did.
+
+**Tests.** `TestRepetitionOfARestoreThatAnotherCommandHasEndedKeepsLaterWrites` kills the restore after each of its requests, for each of the three commands. `TestCatalogKeepsTheNewestReplacedRestores` checks the bound.

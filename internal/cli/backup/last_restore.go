@@ -108,16 +108,14 @@ func (last LastRestore) checkNotImported(job bulk.Job) error {
 	return nil
 }
 
-// checkNotReplaced refuses job if an earlier restore has completed it. The catalog has only the last
-// one, so this also moves that to the shards' records before job replaces it.
-func (last LastRestore) checkNotReplaced(ctx context.Context, cluster bulk.Cluster, job bulk.Job) error {
-	if last.Job.HasSameInput(job) {
-		return nil
+// checkNotReplaced refuses job if another command has ended or followed it, because clients may have written since.
+func checkNotReplaced(record client.RestoreRecord, job bulk.Job) error {
+	for _, run := range slices.Backward(record.ReplacedRuns) {
+		// The repetition of a restore without --overwrite erases nothing.
+		if replaced := bulk.ParseJob(run.Job); strings.HasPrefix(run.RunID, overwriteRunPrefix) && replaced.MayHaveSameInput(job) {
+			return fmt.Errorf(`the same command has started a job at %s, but another restore has followed it, or "backup abort-restore" has ended it. %s`,
+				replaced.FormatStart(), bulk.NewJobAdvice)
+		}
 	}
-	var replaced bulk.Job
-	// The repetition of a restore without --overwrite erases nothing.
-	if last.run.Phase >= wire.RestoreOpening && strings.HasPrefix(last.run.ID, overwriteRunPrefix) {
-		replaced = last.Job
-	}
-	return cluster.ReplaceRestoreJob(ctx, replaced, job)
+	return nil
 }

@@ -95,11 +95,13 @@ func (job *restorer) prepareRun(ctx context.Context) error {
 	if err := last.checkNotImported(job.options.Job); err != nil {
 		return err
 	}
+	job.previous = record
 	name, hasOverwrite := job.options.Job.String(), job.options.MayOverwrite
 	if last.Job.HasSameInput(job.options.Job) {
 		name, hasOverwrite = record.Run.Job, hasOverwrite || strings.HasPrefix(record.Run.ID, overwriteRunPrefix)
+	} else if err := checkNotReplaced(record, job.options.Job); err != nil {
+		return err
 	}
-	job.previous = record
 	job.run = newRun(record, max(job.summary.Generation, getMaxGeneration(states))+1, name, wire.RestoreClosing)
 	job.run.DeletesExtraKeys, job.run.SourceIDs = job.options.DeleteExtraKeys, job.summary.formatSourceIDs()
 	if hasOverwrite {
@@ -119,10 +121,7 @@ func (job *restorer) prepareRun(ctx context.Context) error {
 	if err = job.checkContent(ctx); err == nil && job.options.MayOverwrite {
 		err = job.checkPages(ctx)
 	}
-	if err != nil {
-		return err
-	}
-	return last.checkNotReplaced(ctx, job.cluster, job.options.Job)
+	return err
 }
 
 // undoPreviousRun follows the refusal of prepareRun. If the same job was interrupted before it changed a key, and has now

@@ -121,8 +121,8 @@ func (job Job) HasSameInput(other Job) bool {
 	return job.InputDigest != 0 && job.Command == other.Command && job.InputDigest == other.InputDigest
 }
 
-// mayHaveSameInput is false only if job is known to differ from read, which has its InputDigest.
-func (job Job) mayHaveSameInput(read Job) bool {
+// MayHaveSameInput is false only if job is known to differ from read, which has its InputDigest.
+func (job Job) MayHaveSameInput(read Job) bool {
 	return job.HasSameInput(read) || job.HasSameSource(read) || job.InputDigest == 0 && job.mayHaveSameSource(read)
 }
 
@@ -231,26 +231,6 @@ func (list jobList) newRepetitionError(job Job, isRestore bool) error {
 func (cluster Cluster) NewRepetitionError(ctx context.Context, job Job) error {
 	list, err := cluster.listJobs(ctx, cluster.Sharding.ListShards())
 	return cmp.Or(err, list.newRepetitionError(job, true))
-}
-
-// ReplaceRestoreJob precedes job, a restore of all shards. It refuses one that the shards have recorded, and records
-// replaced, which is the complete restore in the catalog, or zero.
-func (cluster Cluster) ReplaceRestoreJob(ctx context.Context, replaced, job Job) error {
-	run := client.NewImportRun(cluster.Sharding.ListShards())
-	list, err := cluster.listJobs(ctx, run.Shards)
-	if err != nil || !list.recordsJobs {
-		return err
-	}
-	if listed, exists := list.findJob(func(listed listedJob) bool { return listed.job.mayHaveSameInput(job) }); exists {
-		return listed.job.NewRepetitionError(time.Now(), "another restore has followed it")
-	}
-	run.Job = replaced.String()
-	// A shard that cannot store the record, because it is full or closed, must not prevent the restore.
-	if _, isRecorded := list.findJob(func(listed listedJob) bool { return listed.Job == run.Job }); run.Job != "" && !isRecorded {
-		_, _ = cluster.sendCleanupAction(ctx, cluster.Client.OpenImportRun, run)
-		JobRecord{cluster: cluster, run: run}.Finish(ctx)
-	}
-	return nil
 }
 
 // JobRecord holds the Job of a command that stores its keys by other means. It is a run without keys, in every shard, so

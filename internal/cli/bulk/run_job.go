@@ -81,7 +81,7 @@ func (run *Run) selectJob(list jobList) (listedJob, error) {
 	isFirstStart := oldest.IsOwn && (oldest.ID != own.ID || run.isResumed)
 	// Another token could record any job, so its record is no evidence for continuing or for a success.
 	if listed, exists := list.findJob(func(listed listedJob) bool {
-		return !listed.IsOwn && listed.job.mayHaveSameInput(read) && (listed.job.InputDigest != 0 || !isFirstStart && listed.hasStartedIn(own.Shards))
+		return !listed.IsOwn && listed.job.MayHaveSameInput(read) && (listed.job.InputDigest != 0 || !isFirstStart && listed.hasStartedIn(own.Shards))
 	}); exists {
 		return listed, fmt.Errorf("another token has started this job at %s, and only that token can continue it. %s", listed.job.FormatStart(), NewJobAdvice)
 	}

@@ -35,6 +35,8 @@ func (run RestoreRun) GetRevision() string { return fmt.Sprintf("%d.%d", run.Gen
 // RestoreResponse is the body of a successful GET or POST /v1/restore.
 type RestoreResponse struct {
 	Run RestoreRun `json:"run"`
+	// ReplacedRuns is that of wire.Restore.
+	ReplacedRuns []wire.ReplacedRestore `json:"replaced_runs,omitempty"`
 	// MaxGeneration is the greatest generation that was started in any shard. A new run needs a greater one.
 	MaxGeneration uint64         `json:"max_generation"`
 	ClusterTime   wire.Timestamp `json:"time"`

@@ -10026,6 +10026,59 @@ func (z *RepairRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ReplacedRestore) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.RunID)
+	o = msgp.AppendString(o, z.Job)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReplacedRestore) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.RunID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RunID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Job, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Job")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ReplacedRestore) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.RunID) + msgp.StringPrefixSize + len(z.Job)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ResetSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 12
@@ -10274,181 +10327,6 @@ func (z *ResetSource) Msgsize() (s int) {
 		s += 1 + msgp.StringPrefixSize + len(z.UndecidedRanges[za0003].Start) + msgp.StringPrefixSize + len(z.UndecidedRanges[za0003].End)
 	}
 	s += msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Restore) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
-	o = msgp.AppendUint32(o, uint32(z.MaxGeneration))
-	o = msgp.AppendInt64(o, int64(z.RaisedAt))
-	o = msgp.AppendUint32(o, uint32(z.Generation))
-	o = msgp.AppendString(o, z.RunID)
-	o = msgp.AppendString(o, z.Job)
-	o = msgp.AppendUint8(o, uint8(z.Phase))
-	o = msgp.AppendUint32(o, uint32(z.ImportedGeneration))
-	o = msgp.AppendUint32(o, uint32(z.ReplacedGeneration))
-	o = msgp.AppendDuration(o, z.MaxWriteIDLead)
-	o = msgp.AppendInt64(o, int64(z.DerivedIDResolvedAt))
-	o = msgp.AppendString(o, z.SourceIDs)
-	o = msgp.AppendUint64(o, uint64(z.SourceChangeCount))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Restore) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "MaxGeneration")
-				return
-			}
-			z.MaxGeneration = Generation(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 int64
-			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RaisedAt")
-				return
-			}
-			z.RaisedAt = Timestamp(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Generation")
-				return
-			}
-			z.Generation = Generation(zb0004)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RunID, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RunID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Job, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Job")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0005 uint8
-			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Phase")
-				return
-			}
-			z.Phase = RestorePhase(zb0005)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ImportedGeneration")
-				return
-			}
-			z.ImportedGeneration = Generation(zb0006)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ReplacedGeneration")
-				return
-			}
-			z.ReplacedGeneration = Generation(zb0007)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.MaxWriteIDLead, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MaxWriteIDLead")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0008 int64
-			zb0008, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "DerivedIDResolvedAt")
-				return
-			}
-			z.DerivedIDResolvedAt = Timestamp(zb0008)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.SourceIDs, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SourceIDs")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0009 uint64
-			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "SourceChangeCount")
-				return
-			}
-			z.SourceChangeCount = ChangeCount(zb0009)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Restore) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.RunID) + msgp.StringPrefixSize + len(z.Job) + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint32Size + msgp.DurationSize + msgp.Int64Size + msgp.StringPrefixSize + len(z.SourceIDs) + msgp.Uint64Size
 	return
 }
 

@@ -17,6 +17,7 @@ const (
 
 	// SafetyFormat changes the rules that could lose a write or serve an old value:
 	//   - An import run and a relayout record their job, so that a repeated command continues it. The run also has its token's prefixes.
+	//   - The catalog keeps the jobs of earlier restores.
 	//   - A shard keeps each token's last import runs that have changed keys without a job.
 	//   - A repeated write that stores a small value inline rejects the earlier swaps of its page, also if recent lacked its key.
 	//   - A survivor reports the records of its undecided writes.

@@ -1719,6 +1719,269 @@ func (z *RaftMessage) Msgsize() (s int) {
 	return
 }
 
+// marshal13Fields omits any later fields
+func (z *Restore) marshal13Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 13
+	o = append(o, 0x9d)
+	o = msgp.AppendUint32(o, uint32(z.MaxGeneration))
+	o = msgp.AppendInt64(o, int64(z.RaisedAt))
+	o = msgp.AppendUint32(o, uint32(z.Generation))
+	o = msgp.AppendString(o, z.RunID)
+	o = msgp.AppendString(o, z.Job)
+	o = msgp.AppendUint8(o, uint8(z.Phase))
+	o = msgp.AppendUint32(o, uint32(z.ImportedGeneration))
+	o = msgp.AppendUint32(o, uint32(z.ReplacedGeneration))
+	o = msgp.AppendDuration(o, z.MaxWriteIDLead)
+	o = msgp.AppendInt64(o, int64(z.DerivedIDResolvedAt))
+	o = msgp.AppendString(o, z.SourceIDs)
+	o = msgp.AppendUint64(o, uint64(z.SourceChangeCount))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReplacedRuns)))
+	for za0001 := range z.ReplacedRuns {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.ReplacedRuns[za0001].RunID)
+		o = msgp.AppendString(o, z.ReplacedRuns[za0001].Job)
+	}
+	return
+}
+
+// marshal12Fields omits any later fields
+func (z *Restore) marshal12Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 12
+	o = append(o, 0x9c)
+	o = msgp.AppendUint32(o, uint32(z.MaxGeneration))
+	o = msgp.AppendInt64(o, int64(z.RaisedAt))
+	o = msgp.AppendUint32(o, uint32(z.Generation))
+	o = msgp.AppendString(o, z.RunID)
+	o = msgp.AppendString(o, z.Job)
+	o = msgp.AppendUint8(o, uint8(z.Phase))
+	o = msgp.AppendUint32(o, uint32(z.ImportedGeneration))
+	o = msgp.AppendUint32(o, uint32(z.ReplacedGeneration))
+	o = msgp.AppendDuration(o, z.MaxWriteIDLead)
+	o = msgp.AppendInt64(o, int64(z.DerivedIDResolvedAt))
+	o = msgp.AppendString(o, z.SourceIDs)
+	o = msgp.AppendUint64(o, uint64(z.SourceChangeCount))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Restore) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case len(z.ReplacedRuns) > 0:
+		return z.marshal13Fields(b)
+	default:
+		return z.marshal12Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Restore) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.ReplacedRuns)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxGeneration")
+				return
+			}
+			z.MaxGeneration = Generation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RaisedAt")
+				return
+			}
+			z.RaisedAt = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = Generation(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RunID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RunID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Job, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Job")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Phase")
+				return
+			}
+			z.Phase = RestorePhase(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportedGeneration")
+				return
+			}
+			z.ImportedGeneration = Generation(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplacedGeneration")
+				return
+			}
+			z.ReplacedGeneration = Generation(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxWriteIDLead, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxWriteIDLead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0008 int64
+			zb0008, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DerivedIDResolvedAt")
+				return
+			}
+			z.DerivedIDResolvedAt = Timestamp(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SourceIDs, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceIDs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0009 uint64
+			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SourceChangeCount")
+				return
+			}
+			z.SourceChangeCount = ChangeCount(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacedRuns")
+			return
+		}
+		if cap(z.ReplacedRuns) >= int(zb0010) {
+			z.ReplacedRuns = (z.ReplacedRuns)[:zb0010]
+		} else {
+			z.ReplacedRuns = make([]ReplacedRestore, zb0010)
+		}
+		for za0001 := range z.ReplacedRuns {
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplacedRuns", za0001)
+				return
+			}
+			for zb0011 > 0 {
+				z.ReplacedRuns[za0001].RunID, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReplacedRuns", za0001, "RunID")
+					return
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				z.ReplacedRuns[za0001].Job, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReplacedRuns", za0001, "Job")
+					return
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				for ; zb0011 > 0; zb0011-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Restore) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.RunID) + msgp.StringPrefixSize + len(z.Job) + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint32Size + msgp.DurationSize + msgp.Int64Size + msgp.StringPrefixSize + len(z.SourceIDs) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.ReplacedRuns {
+		s += 1 + msgp.StringPrefixSize + len(z.ReplacedRuns[za0001].RunID) + msgp.StringPrefixSize + len(z.ReplacedRuns[za0001].Job)
+	}
+	return
+}
+
 // marshal22Fields omits any later fields
 func (z *Settings) marshal22Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())

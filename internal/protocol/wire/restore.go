@@ -1,8 +1,11 @@
 package wire
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-//msgp:vartuple Restore
+//msgp:vartuple Restore ReplacedRestore
 
 // RestorePhase is the progress of a restore of all shards. It only grows within one run.
 type RestorePhase uint8
@@ -40,6 +43,27 @@ type Restore struct {
 	SourceIDs string
 	// SourceChangeCount, unless zero, is the ChangeCount at which that cluster had exactly the keys that the run has left.
 	SourceChangeCount ChangeCount
+	// ReplacedRuns has the last run of each earlier Job, oldest first.
+	ReplacedRuns []ReplacedRestore `format:"8"`
+}
+
+// MaxReplacedRestoreCount limits Restore.ReplacedRuns.
+const MaxReplacedRestoreCount = 128
+
+// ReplacedRestore has the fields of a Restore that a run of another Job has replaced, in any phase.
+type ReplacedRestore struct {
+	RunID string `json:"id"`
+	Job   string `json:"job"`
+}
+
+// AddReplacedRun records the run of previous, unless r has the same Job. It does not modify the slice that they share.
+func (r *Restore) AddReplacedRun(previous Restore) {
+	if previous.Job == "" || previous.Job == r.Job {
+		return
+	}
+	runs := slices.DeleteFunc(slices.Clone(r.ReplacedRuns), func(run ReplacedRestore) bool { return run.Job == previous.Job })
+	runs = append(runs, ReplacedRestore{previous.RunID, previous.Job})
+	r.ReplacedRuns = runs[max(0, len(runs)-MaxReplacedRestoreCount):]
 }
 
 // ChangeCount is the sum of the version counters of a cluster's data shards, modulo 2^64. Each change of a key raises one

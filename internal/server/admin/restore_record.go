@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"reflect"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -12,8 +13,11 @@ import (
 func (s *Service) UpdateRestoreRecord(ctx context.Context, actor wire.Token, change func(*wire.Restore) error) (record wire.Restore, err error) {
 	_, err = s.updateCatalog(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
 		record = catalog.Restore
-		if err := change(&record); err != nil || record == catalog.Restore {
+		if err := change(&record); err != nil || reflect.DeepEqual(record, catalog.Restore) {
 			return api.CatalogUpdate{}, err
+		}
+		if catalog.Settings.Format >= wire.SafetyFormat {
+			record.AddReplacedRun(catalog.Restore)
 		}
 		return api.CatalogUpdate{Restore: new(record)}, nil
 	})

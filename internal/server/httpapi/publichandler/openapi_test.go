@@ -19,6 +19,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/apitest"
 )
 
@@ -112,7 +113,7 @@ func TestOpenAPIHasTheNamesOfTheContract(t *testing.T) {
 		"Run": publicapi.RunResponse{}, "OpenRuns": publicapi.OpenRunsResponse{}, "OpenRun": publicapi.OpenRun{},
 		"Imported": publicapi.ImportResponse{}, "SalvagePage": publicapi.SalvageResponse{}, "Salvage": publicapi.Salvage{},
 		"KeyRange": publicapi.KeyRange{}, "Generation": publicapi.GenerationResponse{}, "Restore": publicapi.RestoreResponse{},
-		"RestoreRun": publicapi.RestoreRun{},
+		"RestoreRun": publicapi.RestoreRun{}, "ReplacedRestore": wire.ReplacedRestore{},
 	} {
 		var fieldNames []string
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(document)) {

@@ -30,7 +30,7 @@ func newRestoreResponse(record wire.Restore, clusterTime wire.Timestamp, isDiskF
 		return listener.NewProblemResponse(nodeaccess.ToProblem(err))
 	}
 	return listener.NewJSONResponse(publicapi.RestoreResponse{
-		Run:           describeRestoreRun(record),
+		Run: describeRestoreRun(record), ReplacedRuns: record.ReplacedRuns,
 		MaxGeneration: uint64(record.MaxGeneration), ClusterTime: clusterTime, IsDiskFull: isDiskFull, AreHoldersUnavailable: areHoldersUnavailable,
 	})
 }
