@@ -31,14 +31,26 @@ On 3 real nodes with one killed, `rotate` now took 8 s. `offboard` hid all shard
 
 On real processes, `rotate` timed out with a full node, a lost zone, a join and a drain, and now ends in each. Twelve rotations with 3,600 small writes took 1 MiB of the full node's 24.
 
+## A running member that declines
+
+A member with a hung disk or no space for a second state answered the leader, so it was not retained: it would have installed the state anyway. During a drain, a remaining node that was down and no member had no known incarnation.
+
+After 5 s of such probes, the successor now keeps the member that declines, or a draining member in place of the missing node. The argument is that for a silent member, which may be running too.
+The member protects its own disk: it installs nothing until it would accept a probe. It releases its old state one rotation later, and the rising watermark frees its superseded copies.
+A restarted process has seen no probe, so it only checks that the state fits.
+
+Such a member acknowledges no entry, so the crash of another would have stopped writes that succeeded before. It therefore installs, if the state fits at all, once a request has waited 2.5 s without a commit.
+The first version installed at every wake notice. Reads of an idle group send those too, and the test found the second state in the first epoch.
+
+**Cost.** Each such rotation is 5 s late. The member is inactive, so `ok-to-stop` refuses other nodes, and a second fault delays writes until it has installed the state.
+An older program would install at once, so this starts with format 8.
+
 ## What remains
 
 | Case | Why |
 |---|---|
 | One of 2 nodes is down. | No majority runs, so nothing commits. |
-| The node has no space for a second state. | The successor needs it, and it must keep the first until the successor is established. |
-| The node's disk hangs. | It declines the probe, but still answers the leader. Only a silent member is retained, because the leader does not distinguish this refusal from a lack of space. Stopping the node ends the wait. |
-| During a drain, a remaining node that is not a member is down. | Its incarnation and disk are unknown, and a group without it would be smaller than before. `node remove` refuses to start in that state. |
+| The node that declines is the only one outside a critical zone. | Without the state it could confirm no delete, and deletes are what frees its space. |
 
 ## The other waits of KB67
 
@@ -52,5 +64,5 @@ A second count in each row would change the stored state and its digest, and sti
 
 **Tests.** `TestOneFullNodeStopsNeitherSmallWritesNorRotation`, `TestThreeNodesRotateWhileOneIsDown`, `TestRotationsWithoutOneNodeKeepWritesThroughAnOldDisk` and
 `TestEmptyDiskIsReadyOnceItHasEveryReachableCopy` in `internal/sim`.
-`TestThreeNodesRotateWhileOneHasNoSpace` and `small_rotation_test.go` have the later cases. The expected failures are `TestThreeNodesRotateWhileOneHasNoSpaceForASecondState`,
-`TestThreeNodesRotateWhileOneHasAHungDisk`, `TestDrainRotatesWhileARemainingNonMemberIsDown` and `TestRemovalIgnoresALostValueThatTheNodeNeverHeld`.
+`TestThreeNodesRotateWhileOneHasNoSpace` and `small_rotation_test.go` have the later cases. The expected failures are
+`TestSmallClusterRotatesWhileItsOnlyOutsideNodeHasNoSpaceForASecondState` and `TestRemovalIgnoresALostValueThatTheNodeNeverHeld`.

@@ -92,10 +92,96 @@ func TestSmallClusterRotatesAndRefusesWritesWithoutItsSecondZone(t *testing.T) {
 	}
 }
 
-func TestThreeNodesRotateWhileOneHasNoSpaceForASecondState(t *testing.T) {
+// requireRotationsWithoutState requires that the shard rotates and serves while member stores no state of a later group.
+func (f *fixture) requireRotationsWithoutState(member wire.NodeID) {
+	f.t.Helper()
+	memberCount := len(f.getMembers())
+	for range 3 {
+		f.require(f.checkRotation() == nil, "the shard did not rotate")
+		f.freezeLayout()
+		f.RunFor(10 * time.Second)
+		f.require(len(f.getMembers()) == memberCount, "the members are %v, expected %d", f.getMembers(), memberCount)
+		f.require(len(f.listPieceKeys(member, f.getEpoch())) == 0, "node %d has stored the state of epoch %d", member, f.getEpoch())
+		f.requireValueOnAllNodes(f.saveVia(member, f.NewPut(0, inlineSize)))
+	}
+}
+
+func (f *fixture) waitUntilActive(member wire.NodeID) {
+	f.t.Helper()
+	f.pollUntil(fmt.Sprintf("the activity of node %d", member), func() bool { return slices.Contains(f.getStatus().ActiveMembers, member) })
+}
+
+func TestSmallClusterRotatesWhileOneNodeHasNoSpaceForASecondState(t *testing.T) {
+	for _, nodeCount := range []int{3, 5, 6} {
+		for _, isLeaderFull := range []bool{false, true} {
+			f := startSpanningFixture(t, nodeCount)
+			f.save(f.NewPut(0, inlineSize))
+			full := f.getFollowers()[0]
+			if isLeaderFull {
+				full = f.getLeader()
+			}
+			f.setSpaceLevel(env.SpaceExhausted, []wire.NodeID{full})
+			f.requireRotationsWithoutState(full)
+			f.setSpaceLevel(env.SpaceSufficient, []wire.NodeID{full})
+			f.waitUntilActive(full)
+		}
+	}
+}
+
+func TestFullMemberInstallsTheStateThatItsGroupNeeds(t *testing.T) {
+	for _, isLeaderLost := range []bool{false, true} {
+		f := startSpanningFixture(t, 3)
+		f.save(f.NewPut(0, inlineSize))
+		f.setSpaceLevel(env.SpaceExhausted, []wire.NodeID{2})
+		f.requireRotationsWithoutState(2)
+		remaining, lost := f.getLeader(), 1-f.getLeader()
+		if isLeaderLost {
+			remaining, lost = lost, remaining
+		}
+		f.Crash(lost)
+		f.requireValue(2, 0, f.saveVia(remaining, f.NewPut(0, inlineSize)))
+	}
+}
+
+func TestRestartedMemberInstallsNoStateThatExceedsItsFreeSpace(t *testing.T) {
 	f := startSpanningFixture(t, 3)
-	f.setSpaceLevel(env.SpaceExhausted, f.getFollowers()[:1])
-	knownbug.ExpectFailure(t, "bug-small-cluster-stops-rotating", f.checkRotation())
+	f.save(f.NewPut(0, inlineSize))
+	f.setSpaceLevel(env.SpaceExhausted, []wire.NodeID{2})
+	f.GetMachine(2).Disk.HasNoFreeBytes = true
+	f.requireRotationsWithoutState(2)
+	f.Restart(2)
+	f.RunFor(30 * time.Second)
+	f.require(len(f.listPieceKeys(2, f.getEpoch())) == 0, "the restarted node has stored the state")
+	f.GetMachine(2).Disk.HasNoFreeBytes = false
+	f.waitUntilActive(2)
+}
+
+func TestRotationsWithoutAFullMemberKeepWritesThroughAnOldDisk(t *testing.T) {
+	f := startSpanningFixture(t, 3)
+	f.save(f.NewPut(0, inlineSize))
+	rollBackDisk := f.saveDisks(1)
+	f.setSpaceLevel(env.SpaceExhausted, []wire.NodeID{0})
+	f.requireRotationsWithoutState(0)
+	write := f.save(f.NewPut(0, inlineSize))
+	f.Isolate(2)
+	rollBackDisk()
+	f.RunFor(recoveryTimeout)
+	f.requireUnavailable(0, 0)
+	f.requireUnavailable(1, 0)
+	f.Heal()
+	f.RunFor(recoveryTimeout)
+	f.requireValueOnAllNodes(write)
+}
+
+// Without the state, that member could confirm no delete, so nothing could free its space.
+func TestSmallClusterRotatesWhileItsOnlyOutsideNodeHasNoSpaceForASecondState(t *testing.T) {
+	f := startSpanningFixture(t, 3)
+	f.setSmallZone(0)
+	f.save(f.NewPut(0, inlineSize))
+	f.setSpaceLevel(env.SpaceExhausted, []wire.NodeID{0})
+	violation := f.checkRotation()
+	f.save(f.NewDelete(0))
+	knownbug.ExpectFailure(t, "bug-small-cluster-stops-rotating", violation)
 }
 
 // A storage.Store reports IsOverloaded once a sync has been pending for its stallTimeout.
@@ -106,16 +192,29 @@ func TestThreeNodesRotateWhileOneHasAHungDisk(t *testing.T) {
 	write := f.save(f.NewPut(0, inlineSize))
 	f.RunFor(10 * time.Second)
 	disk.IsOverloaded = true
-	knownbug.ExpectFailure(t, "bug-small-cluster-stops-rotating", f.checkRotation())
-	f.requireValue(f.getLeader(), 0, write)
+	for range 3 {
+		f.require(f.checkRotation() == nil, "the shard did not rotate")
+		f.requireValue(f.getLeader(), 0, write)
+	}
+	f.save(f.NewPut(0, inlineSize))
 }
 
 func TestDrainRotatesWhileARemainingNonMemberIsDown(t *testing.T) {
 	f := startSpanningFixture(t, 4)
 	f.Crash(2)
 	f.rotate(2)
+	write := f.save(f.NewPut(0, inlineSize))
 	f.setDraining(true, 3)
-	knownbug.ExpectFailure(t, "bug-small-cluster-stops-rotating", f.checkRotation())
+	for range 3 {
+		f.require(f.checkRotation() == nil, "the shard did not rotate")
+	}
+	f.freezeLayout()
+	f.require(len(f.getMembers()) == 3 && slices.Contains(f.getMembers(), 3), "the members are %v, expected nodes 0, 1 and 3", f.getMembers())
+	f.waitUntilActive(3)
+	f.Restart(2)
+	f.rotate(2)
+	f.require(!slices.Contains(f.getMembers(), 3), "the draining node is still a member")
+	f.requireValueOnAllNodes(write)
 }
 
 func TestDrainRotatesWhileARemainingNonMemberIsNearlyFull(t *testing.T) {

@@ -69,7 +69,7 @@ func newGroup(s *Store, log *raftLog) *group {
 	g.divergence = divergenceDetector{membership: m, log: log, machine: &g.machine, reporter: &s.divergences}
 	g.recovery = recovery{membership: m, log: log, raft: &g.raft, divergence: &g.divergence, listener: g}
 	g.reordered = reorderBuffer{membership: m, log: log, raft: &g.raft, recovery: &g.recovery}
-	g.installer = installer{membership: m, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, replicas: s.replicas}
+	g.installer = installer{membership: m, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, replicas: s.replicas, probes: &s.probes}
 	g.prober = majorityProber{membership: m, machine: &g.machine, onResume: g.handleMajorityContact, repliedAt: make([]time.Duration, len(m.nodes))}
 	g.election = election{membership: m, log: log, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, installer: &g.installer, prober: &g.prober}
 	g.leader = leader{membership: m, log: log, raft: &g.raft}
@@ -292,6 +292,7 @@ func (g *group) handleWakeNotice(rpc.Caller, int, *wire.WakeNotice) {
 		g.proposals.proposeProgress()
 		return
 	}
+	g.installer.expectCommit()
 	g.election.expectCommit(0)
 	g.scheduleTimer()
 }

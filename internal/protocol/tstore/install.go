@@ -26,10 +26,39 @@ type installer struct {
 	machine  *stateMachine
 	recovery *recovery
 	replicas *statetransfer.Replicas
+	probes   *probeServer
 
 	snapshotTransfer *statetransfer.Transfer
 	// hasRequestedSource is set once fetchResetSource has started.
 	hasRequestedSource bool
+	// leaderAppliedIndex is the highest index that a leader has reported as applied.
+	leaderAppliedIndex uint64
+	// isGroupStalled is set once a request has waited for missingTimeout without a commit, which may need this member.
+	isGroupStalled bool
+}
+
+// acceptsState reports whether the member stores a state of stateSize bytes now. Until then it is a member without the
+// state, and the leader repeats its snapshot.
+func (i *installer) acceptsState(stateSize int) bool {
+	return i.machine.hasState() || i.probes.acceptsState(i.address.Shard, stateSize, i.recovery.hasRestarted, i.isGroupStalled)
+}
+
+func (i *installer) recordLeaderProgress(applied wire.Checkpoint) {
+	i.leaderAppliedIndex = max(i.leaderAppliedIndex, applied.Position.Index)
+}
+
+// expectCommit repeats an install that acceptsState has postponed, unless a leader applies an entry within missingTimeout.
+func (i *installer) expectCommit() {
+	if i.acceptsState(0) {
+		return
+	}
+	appliedIndex := i.leaderAppliedIndex
+	i.endpoint.Clock.RunAfter(missingTimeout, func() {
+		if i.leaderAppliedIndex == appliedIndex && !i.isRetired {
+			i.isGroupStalled = true
+			i.startInstall(i.endpoint.Self)
+		}
+	})
 }
 
 // isInstalling reports that the first state is probably on its way.
@@ -45,8 +74,12 @@ func (i *installer) startInstall(source wire.NodeID) {
 	case i.machine.hasState():
 	case i.descriptor.IsReset():
 		i.installResetState()
-	case !i.snapshotTransfer.IsRunning():
-		i.replicas.FetchInitialState(i.descriptor, source, func(state *index.State) { i.installState(state.Clone()) })
+	case !i.snapshotTransfer.IsRunning() && i.acceptsState(0):
+		i.replicas.FetchInitialState(i.descriptor, source, func(state *index.State) {
+			if i.acceptsState(estimateRecentStateSize(state)) {
+				i.installState(state.Clone())
+			}
+		})
 	}
 }
 
@@ -87,11 +120,11 @@ func (i *installer) fetchResetSource() {
 
 // fetchSnapshot steps a MsgSnap once its state has arrived from the sender, which is only a delay to Raft.
 func (i *installer) fetchSnapshot(sender int, message *pb.Message, checkpoint wire.Checkpoint) {
-	if i.snapshotTransfer.IsRunning() || i.isInstalling() {
+	if i.snapshotTransfer.IsRunning() || i.isInstalling() || !i.acceptsState(0) {
 		return
 	}
 	i.snapshotTransfer = statetransfer.Start(i.endpoint, i.nodes[sender], i.address, checkpoint, func(state *index.State) {
-		if state != nil && !i.recovery.isRecovering {
+		if state != nil && !i.recovery.isRecovering && i.acceptsState(estimateRecentStateSize(state)) {
 			i.raft.stepSnapshot(message, state)
 		}
 	})

@@ -127,29 +127,62 @@ type probeServer struct {
 	reservations []time.Duration
 	// stateSizes holds the last wire.ProbeRequest.StateSize of each shard.
 	stateSizes map[wire.ShardID]int
+	// declinedShards holds the shards that need this node, and whose last probe it has declined.
+	declinedShards map[wire.ShardID]bool
 }
 
 // handleProbe accepts a membership. The incarnation in the reply is valid once: a later process is recovering in that
 // group, and this one never opens a group again after it has learned of a later epoch.
 // A node with a full disk comes last. It must not decline, because only a rotation raises the watermark that frees its space.
 func (p *probeServer) handleProbe(caller rpc.Caller, request *wire.ProbeRequest) {
-	if request.IsRequiredMember && p.directory.HasShard(request.Shard) {
+	isRequired := request.IsRequiredMember && p.directory.HasShard(request.Shard)
+	if isRequired {
 		p.stateSizes[request.Shard] = request.StateSize
 	}
-	level := p.endpoint.Disk.GetSpaceLevel()
-	switch isDiskFull := level != env.SpaceSufficient; {
-	case level >= env.SpaceVeryLow && !p.mayUseLastSpace(request, level):
-		caller.Refuse(wire.RefusalDiskFull)
-	case !isDiskFull && p.endpoint.Disk.IsOverloaded():
-		caller.Refuse(wire.RefusalOverloaded)
-	default:
-		isUnfit := isDiskFull || p.endpoint.IsImpaired() || p.endpoint.IsStopping(p.endpoint.Self)
-		caller.Reply(&wire.ProbeReply{
-			Member:     wire.Member{Node: p.endpoint.Self, Incarnation: p.endpoint.Incarnation, Disk: p.endpoint.Disk.GetID()},
-			IsDiskFull: isDiskFull,
-			IsBusy:     isUnfit || !request.IsForJob && !p.reserveMembership(),
-		})
+	refusal := p.checkDisk(request)
+	if isRequired {
+		p.declinedShards[request.Shard] = refusal != nil
+	} else if refusal == nil {
+		clear(p.declinedShards)
 	}
+	if refusal != nil {
+		caller.Reply(refusal)
+		return
+	}
+	isDiskFull := p.endpoint.Disk.GetSpaceLevel() != env.SpaceSufficient
+	isUnfit := isDiskFull || p.endpoint.IsImpaired() || p.endpoint.IsStopping(p.endpoint.Self)
+	caller.Reply(&wire.ProbeReply{
+		Member:     wire.Member{Node: p.endpoint.Self, Incarnation: p.endpoint.Incarnation, Disk: p.endpoint.Disk.GetID()},
+		IsDiskFull: isDiskFull,
+		IsBusy:     isUnfit || !request.IsForJob && !p.reserveMembership(),
+	})
+}
+
+// checkDisk returns nil if the disk accepts a state of the group that request is drawing.
+func (p *probeServer) checkDisk(request *wire.ProbeRequest) *wire.Refusal {
+	switch level := p.endpoint.Disk.GetSpaceLevel(); {
+	case level >= env.SpaceVeryLow && !p.mayUseLastSpace(request, level):
+		return &wire.Refusal{Reason: wire.RefusalDiskFull}
+	case level == env.SpaceSufficient && p.endpoint.Disk.IsOverloaded():
+		return &wire.Refusal{Reason: wire.RefusalOverloaded}
+	}
+	return nil
+}
+
+// acceptsState reports whether this node stores a first state of stateSize bytes in a group of shard. A group may have
+// retained it, although it has declined the probe, or has received none because it is draining or was down. If that group
+// isStalled, the state may also use the space of compactions.
+func (p *probeServer) acceptsState(shard wire.ShardID, stateSize int, hasRestarted, isStalled bool) bool {
+	disk := p.endpoint.Disk
+	isUnprobed := hasRestarted || p.directory.Catalog.Roster.HasDrainingNode([]wire.NodeID{p.endpoint.Self})
+	if !p.declinedShards[shard] && (!isUnprobed || disk.GetSpaceLevel() < env.SpaceVeryLow) {
+		return true
+	}
+	// A restarted member is not ready without the state.
+	if isStalled || hasRestarted && disk.GetSpaceLevel() != env.SpaceSufficient {
+		return disk.FitsInFreeSpace(stateSize)
+	}
+	return p.checkDisk(&wire.ProbeRequest{IsRequiredMember: true, Shard: shard}) == nil && disk.FitsInFreeSpace(stateSize)
 }
 
 // mayUseLastSpace reports that no other node can take this one's role in the group that sent request.

@@ -85,6 +85,7 @@ func (g *group) handleRaftMessage(caller rpc.Caller, sender int, received *wire.
 	isLeaderKind := kind == pb.MsgApp || kind == pb.MsgHeartbeat || kind == pb.MsgSnap
 	if isLeaderKind && received.Term >= g.raft.term {
 		g.recordLeaderContact(sender)
+		g.installer.recordLeaderProgress(received.Applied)
 	}
 	if kind == pb.MsgHeartbeat && g.recovery.hasRestarted {
 		g.endpoint.Notify(g.nodes[sender], wire.ClassBackground, g.recovery.newNotice())

@@ -1,6 +1,7 @@
 package tstore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,8 +18,8 @@ const (
 	rotationRetryDelay = 500 * time.Millisecond
 	// minRebalanceInterval separates the draws whose only purpose is a more even group. Each reserves memberships.
 	minRebalanceInterval = 5 * time.Second
-	// joinedNodeTimeout is how long a group probes an added node before it rotates without it.
-	joinedNodeTimeout = 2 * missingTimeout
+	// missingNodeTimeout is how long a group probes the one node that its successor lacks, unless that is a silent member.
+	missingNodeTimeout = 2 * missingTimeout
 )
 
 // rotation lets a leader draw a successor, have it copy the state, and propose the seal.
@@ -47,8 +48,8 @@ type rotation struct {
 	// plan is the newest pre-copy of any leader. It may be resumed until planDeadline.
 	plan         wire.PrecopyNotice
 	planDeadline time.Duration
-	// joinedNodeDeadline is zero until a probe has lacked only a node outside this group.
-	joinedNodeDeadline time.Duration
+	// missingNodeDeadline is zero until a probe has lacked only one node.
+	missingNodeDeadline time.Duration
 }
 
 func (r *rotation) startTerm() {
@@ -147,15 +148,15 @@ func (r *rotation) needsEveryActiveNode() bool {
 }
 
 // canRetainMember reports that the successor needs every active node, and has a majority without one. A member
-// that does not answer may then stay a member, as if it lagged: the successor has its full quorums, and is not established
+// that does not accept the probe may then stay a member, as if it lagged: the successor has its full quorums, and is not established
 // without it. That replaces no unhealthy member, so only a scheduled rotation does it.
 func (r *rotation) canRetainMember() bool {
 	return r.needsEveryActiveNode() && r.getMinSuccessorSize() > 2 && r.schedule.isScheduled()
 }
 
-// completeSuccessor takes all active nodes but one, and returns the members of the successor, or nil. A running member
-// that declined the probe may have no space for a second state. A node outside this group has no known incarnation,
-// so the successor omits it, unless it would then be smaller than this group.
+// completeSuccessor takes all active nodes but one, and returns the members of the successor, or nil. A node outside
+// this group has no known incarnation, so the successor omits it. If it would then be smaller than this group, a
+// draining member stays instead.
 func (r *rotation) completeSuccessor(probed []wire.Member) (members []wire.Member, retainedCount uint8) {
 	missingNodes := excludeNodes(r.directory.Catalog.Roster.Order, (&wire.Descriptor{Members: probed}).GetNodes()...)
 	if len(missingNodes) != 1 || !r.raft.isLeader() {
@@ -164,17 +165,31 @@ func (r *rotation) completeSuccessor(probed []wire.Member) (members []wire.Membe
 	if len(probed) != r.getMinSuccessorSize()-1 || !r.canRetainMember() {
 		return nil, 0
 	}
-	switch now, missingIndex := r.endpoint.Clock.Now(), r.descriptor.FindMember(missingNodes[0]); {
-	case missingIndex >= 0:
-		if r.leader.isMissing(missingIndex) {
-			return append(probed, r.descriptor.Members[missingIndex]), 1
-		}
-	case r.joinedNodeDeadline == 0:
-		r.joinedNodeDeadline = now + joinedNodeTimeout
-	case now >= r.joinedNodeDeadline && len(probed) >= len(r.nodes):
+	now, retained := r.endpoint.Clock.Now(), r.descriptor.FindMember(missingNodes[0])
+	r.missingNodeDeadline = cmp.Or(r.missingNodeDeadline, now+missingNodeTimeout)
+	switch {
+	case retained >= 0 && r.leader.isMissing(retained):
+		return append(probed, r.descriptor.Members[retained]), 1
+	case now < r.missingNodeDeadline:
+		return nil, 0
+	case retained < 0 && len(probed) >= len(r.nodes):
 		return probed, 0
+	case retained < 0:
+		retained = slices.IndexFunc(r.nodes, func(node wire.NodeID) bool {
+			return r.directory.Catalog.Roster.HasDrainingNode([]wire.NodeID{node}) && r.leader.isServing(r.descriptor.FindMember(node))
+		})
 	}
-	return nil, 0
+	if retained < 0 || !r.canPostponeInstall(retained) {
+		return nil, 0
+	}
+	return append(probed, r.descriptor.Members[retained]), 1
+}
+
+// canPostponeInstall reports that the running member may have no state in the successor, until its disk accepts one. An older
+// program would install it at once, and no write is confirmed without a member outside each critical zone.
+func (r *rotation) canPostponeInstall(member int) bool {
+	_, isOnlyOutsideMember := r.zones.findExclusiveZone(func(other int) bool { return other != member })
+	return r.descriptor.GetFormat() >= wire.SafetyFormat && !isOnlyOutsideMember
 }
 
 // precopyState has plan.Members copy the state, and then proposes the seal.

@@ -183,8 +183,13 @@ func (m *stateMachine) listUndecidedChanges(maxRecordBytes int) (changes []wire.
 
 // estimateStateSize returns an upper estimate of the bytes in a snapshot of m.state.
 func (m *stateMachine) estimateStateSize() int {
+	return m.log.snapshotBytes + estimateRecentStateSize(m.state)
+}
+
+// estimateRecentStateSize returns the encoded size of the recent records and the results, which are most of a state.
+func estimateRecentStateSize(state *index.State) int {
 	const maxEncodedResultSize = 64
-	return m.log.snapshotBytes + m.state.GetRecentSize() + m.state.GetResultCount()*maxEncodedResultSize
+	return state.GetRecentSize() + state.GetResultCount()*maxEncodedResultSize
 }
 
 // trimHistory drops the older half of a history that exceeds a limit, or its share of the node's memory. A node that is

@@ -109,7 +109,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 	s.client = groupclient.New(endpoint, shards, GetMaxLinger)
 	s.transfers = statetransfer.NewServer(endpoint, s.findState)
 	s.replicas = statetransfer.NewReplicas(endpoint, s.findState, idleLeaderTimeout)
-	s.probes = probeServer{endpoint: endpoint, directory: shards, replicas: s.replicas, load: s, stateSizes: map[wire.ShardID]int{}}
+	s.probes = probeServer{endpoint: endpoint, directory: shards, replicas: s.replicas, load: s, stateSizes: map[wire.ShardID]int{}, declinedShards: map[wire.ShardID]bool{}}
 	s.divergences = divergenceReporter{
 		endpoint: endpoint, directory: shards, client: s.client, onDivergence: config.Observer.OnDivergence, pendingEpochs: map[wire.ShardID]wire.Epoch{},
 	}
