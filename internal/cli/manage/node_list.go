@@ -99,19 +99,27 @@ func probeNodesThrough(ctx context.Context, network failover.Network, roster adm
 	return nodes
 }
 
-// findRunningNodes returns the nodes of roster that answer at their public URL, with any certificate. It repeats a probe that
+// probeOwnResponders returns the nodes of roster that answer at their public URL, with any certificate. It repeats a probe that
 // another node has answered, because a load balancer may select this one later.
-func (s *session) findRunningNodes(ctx context.Context, roster adminapi.Roster) (ids []wire.NodeID) {
+func (s *session) probeOwnResponders(ctx context.Context, roster adminapi.Roster) (responders []probedNode) {
 	for range maxProbeRounds {
 		nodes := probeNodesThrough(ctx, s.settings.GetNetwork().SkipVerification(), roster)
 		roster.Nodes = nil
 		for _, node := range nodes {
 			if node.hasResponder && !node.isOtherResponder {
-				ids = append(ids, node.ID)
+				responders = append(responders, node)
 			} else if node.isOtherResponder {
 				roster.Nodes = append(roster.Nodes, node.Node)
 			}
 		}
+	}
+	return responders
+}
+
+// findRunningNodes returns the IDs of probeOwnResponders.
+func (s *session) findRunningNodes(ctx context.Context, roster adminapi.Roster) (ids []wire.NodeID) {
+	for _, node := range s.probeOwnResponders(ctx, roster) {
+		ids = append(ids, node.ID)
 	}
 	return ids
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 func newOKToStopCommand() *cobra.Command {
@@ -103,16 +104,43 @@ func (s *session) checkStop(ctx context.Context, check adminapi.StopCheck) (admi
 	if err != nil {
 		return verdict, err
 	}
-	roster.Nodes = slices.DeleteFunc(roster.Nodes, func(node adminapi.Node) bool { return slices.Contains(verdict.DownIDs, node.ID) })
-	for _, node := range s.probeNodes(ctx, roster) {
+	for _, node := range s.probeNodes(ctx, filterRoster(roster, func(id wire.NodeID) bool { return !slices.Contains(verdict.DownIDs, id) })) {
 		if !node.IsReady {
 			check.UnreadyIDs = append(check.UnreadyIDs, node.ID)
 		}
 	}
-	if len(check.UnreadyIDs) == 0 {
-		return verdict, nil
+	if len(check.UnreadyIDs) > 0 {
+		if verdict, err = callAdmin(ctx, s, requestVerdict); err != nil {
+			return verdict, err
+		}
 	}
-	return callAdmin(ctx, s, requestVerdict)
+	return s.excludeServingNodes(ctx, roster, verdict, check.SelectsBatch), nil
+}
+
+// excludeServingNodes corrects an approval of nodes that one node cannot reach. The limit of nodes that are down does not
+// apply to those, but behind a broken link they may still serve clients.
+func (s *session) excludeServingNodes(ctx context.Context, roster adminapi.Roster, verdict adminapi.StopVerdict, selectsBatch bool) adminapi.StopVerdict {
+	shareError := safety.CheckDownCount(roster, verdict.DownIDs)
+	if verdict.Obstacle != "" || shareError == nil {
+		return verdict
+	}
+	var servingIDs []wire.NodeID
+	for _, node := range s.probeOwnResponders(ctx, filterRoster(roster, func(id wire.NodeID) bool { return slices.Contains(verdict.IDs, id) })) {
+		if node.IsReady {
+			servingIDs = append(servingIDs, node.ID)
+		}
+	}
+	if len(servingIDs) == 0 || selectsBatch && len(servingIDs) < len(verdict.IDs) {
+		verdict.IDs = slices.DeleteFunc(verdict.IDs, func(id wire.NodeID) bool { return slices.Contains(servingIDs, id) })
+	} else {
+		verdict.Obstacle = fmt.Sprintf("nodes %s serve clients, but the node in --admin-url does not reach them, and %v", summarizeNodeIDs(servingIDs), shareError)
+	}
+	return verdict
+}
+
+func filterRoster(roster adminapi.Roster, isKept func(wire.NodeID) bool) adminapi.Roster {
+	roster.Nodes = slices.DeleteFunc(slices.Clone(roster.Nodes), func(node adminapi.Node) bool { return !isKept(node.ID) })
+	return roster
 }
 
 // getRosterWithNodes returns the current roster, or an error if it lacks a node of ids.

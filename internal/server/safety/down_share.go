@@ -51,6 +51,15 @@ func checkDownShare(nodes []nodeState, ids []wire.NodeID) error {
 	return nil
 }
 
+// CheckDownCount returns an error if downIDs exceed the share of the roster that may be down.
+func CheckDownCount(roster adminapi.Roster, downIDs []wire.NodeID) error {
+	nodes, isDown := make([]nodeState, len(roster.Nodes)), newNodeSet(downIDs)
+	for index, node := range roster.Nodes {
+		nodes[index] = nodeState{ID: node.ID, IsDraining: node.IsDraining, IsReady: !isDown[node.ID], IsRunning: true}
+	}
+	return checkDownShare(nodes, downIDs)
+}
+
 // getDownLimit keeps a planned stop from using up the further tolerance that an administrator has reserved for an attack.
 func getDownLimit(activeCount int) int {
 	return int(math.Ceil(float64(activeCount) * placement.Faults{}.GetDownShare()))
