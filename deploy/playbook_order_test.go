@@ -2,7 +2,6 @@ package deploy_test
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -13,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
@@ -63,7 +61,7 @@ func runUpgradeUntilFirstEvent(t *testing.T, health []adminapi.NodeHealth, hosts
 			}
 		}))
 		defer server.Close()
-		nodes = append(nodes, map[string]any{"id": node.ID, "public_url": server.URL, "health": node})
+		nodes = append(nodes, map[string]any{"id": node.ID, "public_url": server.URL, "is_ready": node.IsReady, "health": node})
 		dataDirectory := filepath.Join(directory, fmt.Sprint("node", node.ID))
 		requireNoError(t, os.Mkdir(dataDirectory, 0o700))
 		requireNoError(t, os.WriteFile(filepath.Join(dataDirectory, "IDENTITY"), fmt.Appendf(nil, `{"cluster_id": "cluster", "node_id": %d}`+"\n", node.ID), 0o600))
@@ -101,11 +99,19 @@ func TestPlaybookStartsStoppedNodesThatAGroupNeeds(t *testing.T) {
 	shard := adminapi.ShardStatus{IsAvailable: true, Members: members, ActiveMembers: members[:3], RollbackLimit: 1}
 	status := adminapi.ClusterStatus{NodeCount: len(health), NodeHealth: health, Shards: []adminapi.ShardStatus{shard}}
 	verdict := safety.EvaluateStop(status, adminapi.StopCheck{IDs: members[3:], SelectsBatch: true})
-	var violation error
 	if runUpgradeUntilFirstEvent(t, health, "node3,node4", verdict.Obstacle) == "refused" {
-		violation = errors.New("the playbook started neither stopped node: " + verdict.Obstacle)
+		t.Error("the playbook started neither stopped node: " + verdict.Obstacle)
 	}
-	knownbug.ExpectFailure(t, "bug-playbook-never-starts-stopped-nodes", violation)
+}
+
+// The stub's pid_command finds no process, as a wrong one would.
+func TestPlaybookRestartsNoReachableNodeWithoutAnApproval(t *testing.T) {
+	t.Parallel()
+	health := listHealthyNodes()
+	health[4].IsReady = false
+	if event := runUpgradeUntilFirstEvent(t, health, "node4", "an obstacle"); event != "refused" {
+		t.Errorf("the playbook restarted %s, expected a refusal", event)
+	}
 }
 
 // The order within a play is random, so the unready node comes first only if its play has no healthy node.
@@ -113,9 +119,7 @@ func TestPlaybookRestartsAnUnreadyNodeFirst(t *testing.T) {
 	t.Parallel()
 	health := listHealthyNodes()
 	health[4].IsReady = false
-	var violation error
 	if hosts := runUpgradeUntilFirstEvent(t, health, "node3,node4", ""); hosts != "node4" {
-		violation = fmt.Errorf("the playbook chose its first restart among %s, expected only the unready node4", hosts)
+		t.Errorf("the playbook chose its first restart among %s, expected only the unready node4", hosts)
 	}
-	knownbug.ExpectFailure(t, "bug-playbook-skips-unready-node", violation)
 }

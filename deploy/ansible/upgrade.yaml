@@ -27,7 +27,8 @@
           id: "{{ status.cluster_id }}"
           active_format: "{{ status.active_format }}"
           newest_format: "{{ nodes | map(attribute='health.program_format', default=0) | max }}"
-          down_ids: "{{ nodes | rejectattr('health.is_reachable') | map(attribute='id') | list }}"
+          unreachable_ids: "{{ nodes | rejectattr('health.is_reachable') | map(attribute='id') | list }}"
+          ready_ids: "{{ nodes | selectattr('is_ready') | selectattr('health.is_ready') | map(attribute='id') | list }}"
         public_urls: "{{ nodes | items2dict(key_name='id', value_name='public_url') }}"
 
 - name: Copy the program, and find the pending nodes
@@ -89,20 +90,38 @@
 
     - name: Group the nodes
       ansible.builtin.group_by:
-        key: shiftkv_{{ 'current' if inspection.stdout_lines[2] == 'current' else 'pending_down' if identity.node_id in cluster.down_ids else 'pending_running' }}
+        key: shiftkv_{{ 'current' if inspection.stdout_lines[2] == 'current' else 'pending_running' if identity.node_id in cluster.ready_ids else 'pending_down' }}
       changed_when: false
 
 # These may be what keeps the cluster from sparing others.
-- name: Restart the nodes that are down already
+- name: Restart the nodes that are down or not ready
   hosts: shiftkv:&shiftkv_pending_down
   gather_facts: false
   any_errors_fatal: true
   vars_files: [defaults.yaml]
   tasks:
-    - name: Restart them
+    - name: Look for the process
+      ansible.builtin.shell: test -e "/proc/$({{ settings.pid_command }})/exe" || echo stopped
+      become: "{{ settings.become }}"
+      register: process_check
+      changed_when: false
+      ignore_unreachable: true
+
+    - name: Check the format
+      ansible.builtin.import_tasks: tasks/check_format.yaml
+
+    # A start stops nothing, so it needs no approval. The cluster refuses one while a group needs these nodes.
+    - name: Start the nodes that have no process
+      ansible.builtin.include_tasks: tasks/restart_node.yaml
+      vars:
+        awaits_readiness: false
+      when: process_check.stdout | default('') == 'stopped' and identity.node_id in cluster.unreachable_ids
+
+    - name: Restart the others
       ansible.builtin.include_tasks: tasks/restart_batches.yaml
       vars:
         awaits_readiness: false
+      when: restart is not defined
 
 # Ansible spends time on each host that a task skips, so the candidates for a batch are only as many as a batch can have.
 - name: Restart the running nodes
@@ -122,7 +141,19 @@
   hosts: localhost
   gather_facts: false
   vars_files: [defaults.yaml]
+  vars:
+    restarted: "{{ groups.shiftkv | map('extract', hostvars) | selectattr('restart', 'defined') | rejectattr('restart', 'unreachable') | list }}"
+    ready_ids: "{{ (roster.stdout | default('{}', true) | from_json).nodes | default([]) | selectattr('is_ready') | map(attribute='id') | list }}"
   tasks:
+    - name: Wait until the restarted nodes are ready
+      ansible.builtin.command: "{{ settings.command }} node list --json"
+      register: roster
+      until: restarted | map(attribute='identity.node_id') | difference(ready_ids) | length == 0
+      retries: "{{ settings.ready_attempts }}"
+      delay: 1
+      changed_when: false
+      ignore_errors: true
+
     - name: Request the status
       ansible.builtin.command: "{{ settings.command }} upgrade status"
       register: upgrade_status
@@ -132,8 +163,6 @@
       ansible.builtin.debug:
         msg:
           status: "{{ upgrade_status.stdout_lines }}"
-          remaining_hosts: "{{ groups.shiftkv | difference(groups.shiftkv_current | default([]) + restarted_hosts) | sort }}"
+          remaining_hosts: "{{ groups.shiftkv | difference(groups.shiftkv_current | default([]) + ready_hosts) | sort }}"
       vars:
-        restarted_hosts: >-
-          {{ groups.shiftkv | map('extract', hostvars) | selectattr('readiness', 'defined') | rejectattr('restart', 'unreachable')
-          | rejectattr('readiness', 'failed') | map(attribute='inventory_hostname') | list }}
+        ready_hosts: "{{ restarted | selectattr('identity.node_id', 'in', ready_ids) | map(attribute='inventory_hostname') | list }}"

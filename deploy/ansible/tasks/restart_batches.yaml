@@ -8,14 +8,8 @@
   run_once: true
 
 # From the approval on, a finalization counts these nodes as old.
-- name: Require that a rollback has not been overtaken by a finalization
-  ansible.builtin.command: "{{ settings.command }} upgrade status --json"
-  register: format_check
-  when: program.newest_format < cluster.newest_format | int
-  failed_when: format_check.rc != 0 or (format_check.stdout | from_json).active_format > program.newest_format
-  changed_when: false
-  delegate_to: localhost
-  run_once: true
+- name: Check the format
+  ansible.builtin.import_tasks: check_format.yaml
 
 - name: Restart the batch
   ansible.builtin.include_tasks: restart_node.yaml

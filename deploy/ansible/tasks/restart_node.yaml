@@ -1,4 +1,4 @@
-# The program is installed only now, so that a node which restarts by itself changes it only with an approval.
+# The program is installed only now, so that a node which restarts by itself keeps its program until its turn.
 - name: Install the program, and restart the node
   ansible.builtin.shell: |
     set -eu
