@@ -17,7 +17,7 @@ Two outside members in every group were rejected, because that can give them ove
 
 **Cost.** The loop waits up to 10 s for a shrunken group. Otherwise it waits 15 s and one rotation, and the node counts as down until its reservation expires, as one that was approved twice. The early reservation outlasts an interrupted command by up to a minute.
 
-**Open.** With `--reserve 0`, the command changes nothing, so its wait may still never end. `TestUnreservedStopOutsideALargeZoneIsApprovedWithManyShards` is expected to fail.
+With `--reserve 0`, the command at first changed nothing, so its wait could still never end. It now takes the same steps, and omits only the reservation of the approval.
 
 The first version also waited, without end, for a full node that was alone in its zone (`ok-to-stop-waits-for-full-zone`, from an independent test of the tools). The check now applies only while a second zone is usable.
 

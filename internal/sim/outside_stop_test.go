@@ -6,23 +6,20 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
-// startWithTwoOutsideNodes returns a cluster of 64 nodes with two outside the large zone, and the check for a stop of the first.
-func startWithTwoOutsideNodes(t *testing.T, isReserved bool) (_ *fixture, checkStop func() error) {
+// startWithTwoOutsideNodes returns a cluster of 64 nodes with two outside the large zone, and the check for the reserved stop of the first.
+func startWithTwoOutsideNodes(t *testing.T) (_ *fixture, checkStop func() error) {
 	config := newConfig()
 	config.NodeCount, config.ShardCount, config.Tuning.GroupSize, config.Settings.EpochDuration = 64, 32, 0, 5*time.Second
 	f := startFixture(t, config)
 	outside := f.ListNodes()[:2]
 	f.setSmallZone(outside...)
-	if isReserved {
-		stop := wire.StopReservation{Node: outside[0], ExpiresAt: wire.NewTimestamp(f.GetWallTime().Add(time.Minute))}
-		f.updateCatalog(api.CatalogUpdate{Stops: &wire.StopReservations{Reservations: []wire.StopReservation{stop}}})
-	}
+	stop := wire.StopReservation{Node: outside[0], ExpiresAt: wire.NewTimestamp(f.GetWallTime().Add(time.Minute))}
+	f.updateCatalog(api.CatalogUpdate{Stops: &wire.StopReservations{Reservations: []wire.StopReservation{stop}}})
 	f.SetLayoutFrozen(false)
 	var nodes []adminapi.NodeHealth
 	for index, id := range f.ListNodes() {
@@ -43,7 +40,7 @@ func startWithTwoOutsideNodes(t *testing.T, isReserved bool) (_ *fixture, checkS
 func TestStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
 	t.Parallel()
 	const checkCount = 5
-	f, checkStop := startWithTwoOutsideNodes(t, true)
+	f, checkStop := startWithTwoOutsideNodes(t)
 	f.RunFor(7 * time.Second)
 	for range checkCount {
 		f.RunFor(7 * time.Second)
@@ -52,19 +49,4 @@ func TestStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
 	}
 	f.RunFor(40 * time.Second)
 	f.require(checkStop() != nil, "every group still has the second outside node after the expiry of the reservation")
-}
-
-// "ok-to-stop --wait --reserve 0" reserves nothing.
-func TestUnreservedStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
-	t.Parallel()
-	const checkCount = 5
-	f, checkStop := startWithTwoOutsideNodes(t, false)
-	var checkError error
-	for range checkCount {
-		f.RunFor(7 * time.Second)
-		if checkError = checkStop(); checkError == nil {
-			break
-		}
-	}
-	knownbug.ExpectFailure(t, "bug-ok-to-stop-ignores-group-zones", checkError)
 }

@@ -26,7 +26,8 @@ from a restart, lags, has no peer TCP, or loses full-size datagrams.
 
 With --wait, an approval reserves the stop: in other checks, these nodes count as down until they are
 ready after a restart, or until --reserve has passed. Stop them within that time. If a group needs
-them as its only members in a second zone, the wait reserves the stop early, and rotates the groups.
+them as its only members in a second zone, the wait reserves the stop early, for a minute even
+with --reserve 0, and rotates the groups.
 
 With --batch, the cluster selects those of the nodes that should stop next: whole hosts, up to 2% of
 all nodes. The command prints their IDs on standard output, one on each line. Restart them, and repeat

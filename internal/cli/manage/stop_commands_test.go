@@ -133,7 +133,7 @@ func TestWaitingStopOfTheOnlyOutsideMemberIsReservedBeforeARotation(t *testing.T
 		flags          string
 		reachableCount int
 		isApproved     bool
-	}{{"--wait-timeout 50s", 8, true}, {"--wait-timeout 20s --reserve 0", 8, false}, {"--wait-timeout 20s", 7, false}} {
+	}{{"--wait-timeout 50s", 8, true}, {"--wait-timeout 50s --reserve 0", 8, true}, {"--wait-timeout 20s", 7, false}} {
 		tests.Go(func() {
 			var isReserved, isRotated atomic.Bool
 			getStatus := func(path string) adminapi.ClusterStatus {

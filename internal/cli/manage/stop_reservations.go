@@ -31,11 +31,11 @@ type stopPreparation struct {
 func (s *session) approveStop(ctx context.Context, check adminapi.StopCheck, duration time.Duration, preparation *stopPreparation) (verdict adminapi.StopVerdict, err error) {
 	for range maxReservationAttempts {
 		switch verdict, err = s.checkStop(ctx, check); {
-		case err != nil || duration == 0:
+		case err != nil:
 			return verdict, err
 		case verdict.NeedsRotation:
 			return verdict, s.prepareStop(ctx, verdict.IDs, verdict.StopVersion, preparation)
-		case verdict.Obstacle != "":
+		case verdict.Obstacle != "" || duration == 0:
 			return verdict, nil
 		}
 		request := adminapi.StopReservationRequest{IDs: verdict.IDs, CheckedVersion: verdict.StopVersion, DurationMilliseconds: duration.Milliseconds()}

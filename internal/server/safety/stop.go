@@ -102,7 +102,7 @@ func checkOutsideMembersRemain(status adminapi.ClusterStatus, ids []wire.NodeID)
 	if shard, zone, exists := findCriticalZone(status, func(outside []wire.NodeID) bool {
 		return len(outside) > 0 && !slices.ContainsFunc(outside, func(member wire.NodeID) bool { return !slices.Contains(ids, member) })
 	}); exists {
-		return fmt.Errorf(`shard %d %w %q, and refuse writes: "shiftkv node ok-to-stop --wait" has it draw another, unless --reserve is 0`, shard, errNoOutsideMember, zone)
+		return fmt.Errorf(`shard %d %w %q, and refuse writes: "shiftkv node ok-to-stop --wait" has it draw another`, shard, errNoOutsideMember, zone)
 	}
 	return nil
 }
