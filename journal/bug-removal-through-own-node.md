@@ -15,6 +15,5 @@ An earlier fix refused every such removal, although the administration listener 
 The fix first counted an administration URL that does not answer as a remaining node (`completed-removal-exits-with-1`, from an independent test of the tools). It now ignores such a URL: `TestUnavailableAdminURLIsNoRemainingNode`.
 
 It also chose that path only before the drain, so the command still exited with 1 if the remaining node of `--admin-url` stopped during it (found by an independent test of the operator's commands).
-It now asks again before it sends the removal: `TestOwnRemovalIsConfirmedAfterTheRemainingAdminNodeStops`.
-
-**Open.** If that node stops during the request, the command watches no endpoint list, and can still exit with 1. `TestOwnRemovalIsConfirmedIfTheRemainingAdminNodeStopsDuringTheRequest` is the expected failure.
+Asking again before the removal still missed a stop during the request. So the choice is gone: every removal whose response is 500 ms late watches the endpoint list.
+The tests are `TestOwnRemovalIsConfirmedAfterTheRemainingAdminNodeStops` and `TestOwnRemovalIsConfirmedIfTheRemainingAdminNodeStopsDuringTheRequest`.

@@ -17,7 +17,6 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
 )
@@ -86,7 +85,9 @@ func TestOwnRemovalIsConfirmedAfterTheRemainingAdminNodeStops(t *testing.T) {
 }
 
 func TestOwnRemovalIsConfirmedIfTheRemainingAdminNodeStopsDuringTheRequest(t *testing.T) {
-	knownbug.ExpectFailure(t, "bug-removal-through-own-node", runOwnRemoval(t, true))
+	if err := runOwnRemoval(t, true); err != nil {
+		t.Error(err)
+	}
 }
 
 // runOwnRemoval returns the result of removing node 5, which never learns the outcome. Node 1 has the other administration
@@ -130,14 +131,13 @@ func runOwnRemoval(t *testing.T, stopsDuringRequest bool) error {
 		t.Fatal(err)
 	}
 	command := setRunner(new(cobra.Command), func(ctx context.Context, s *session, _ []string) error {
-		sendRemoval, err := s.newRemovalSender(ctx, []wire.NodeID{5})
-		if err != nil {
+		if err := s.checkRemovalIsObservable(ctx, []wire.NodeID{5}); err != nil {
 			return err
 		}
 		if !stopsDuringRequest {
 			remaining.Close()
 		}
-		return sendRemoval(ctx, adminapi.NodeSelection{IDs: []wire.NodeID{5}})
+		return s.sendRemoval(ctx, adminapi.NodeSelection{IDs: []wire.NodeID{5}})
 	})
 	command.SetArgs([]string{"--admin-url", removed.URL + "," + remaining.URL, "--token-file", tokenPath, "--timeout", "20s"})
 	err := command.ExecuteContext(commandContext)

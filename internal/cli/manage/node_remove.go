@@ -62,8 +62,7 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 	if err != nil || len(ids) == 0 {
 		return err
 	}
-	sendRemoval, err := s.newRemovalSender(ctx, ids)
-	if err != nil {
+	if err := s.checkRemovalIsObservable(ctx, ids); err != nil {
 		return err
 	}
 	selection := adminapi.NodeSelection{IDs: ids, LostShards: s.lostShards}
@@ -80,7 +79,7 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 			err = s.checkLostShards(ctx, selection)
 		}
 		if err == nil {
-			err = sendRemoval(ctx, selection)
+			err = s.sendRemoval(ctx, selection)
 		}
 		if err == nil {
 			s.reportf("Removed nodes %s. Stop them, and delete their keys and data%s.", adminapi.FormatNodeIDs(ids), s.describeDeletionTime())

@@ -18,24 +18,16 @@ import (
 
 const maxConcurrentAdminProbes = 16
 
-// newRemovalSender returns the function that removes the drained nodes ids from the roster.
-func (s *session) newRemovalSender(ctx context.Context, ids []wire.NodeID) (func(context.Context, adminapi.NodeSelection) error, error) {
-	if isRemoved, err := s.isEveryAdminNodeIn(ctx, ids); err != nil || !isRemoved {
-		return s.sendRemoval, err
-	}
-	_, err := s.planRemovalCheck(ctx, ids)
-	return s.sendOwnRemoval, err
-}
-
-// sendRemoval uses sendOwnRemoval if the remaining nodes of the administration URLs have stopped during the drain.
-func (s *session) sendRemoval(ctx context.Context, selection adminapi.NodeSelection) error {
-	if isRemoved, err := s.isEveryAdminNodeIn(ctx, selection.IDs); err != nil {
+// checkRemovalIsObservable returns an error if sendRemoval could not learn the outcome of removing ids.
+func (s *session) checkRemovalIsObservable(ctx context.Context, ids []wire.NodeID) error {
+	isRemoved, err := s.isEveryAdminNodeIn(ctx, ids)
+	if err != nil || !isRemoved {
 		return err
-	} else if isRemoved {
-		return s.sendOwnRemoval(ctx, selection)
 	}
-	_, err := sendAction(ctx, s, adminapi.RemoveNodes, selection)
-	return err
+	if check, err := s.planRemovalCheck(ctx, ids); err != nil || check != nil {
+		return err
+	}
+	return notMetError{errors.New("no other node's endpoint list would show this removal: add a node that remains to --admin-url")}
 }
 
 // isEveryAdminNodeIn reports whether an administration URL answers, and ids has the node behind each that does.
@@ -72,24 +64,25 @@ type removalCheck struct {
 	remainingURLs []string
 }
 
-func (s *session) planRemovalCheck(ctx context.Context, ids []wire.NodeID) (removalCheck, error) {
+// planRemovalCheck returns nil if no endpoint list would show the removal of ids.
+func (s *session) planRemovalCheck(ctx context.Context, ids []wire.NodeID) (*removalCheck, error) {
 	status, err := callAdmin(ctx, s, (*adminapi.Client).GetNodeStatus)
-	check := removalCheck{clusterID: status.ClusterID, version: status.CatalogVersion}
+	check := &removalCheck{clusterID: status.ClusterID, version: status.CatalogVersion}
 	for _, node := range status.Nodes {
 		if !slices.Contains(ids, node.ID) {
 			check.remainingURLs = append(check.remainingURLs, node.PublicURL)
 		}
 	}
 	removesURL := slices.ContainsFunc(status.Nodes, func(node adminapi.Node) bool { return !slices.Contains(check.remainingURLs, node.PublicURL) })
-	if err == nil && (!removesURL || len(check.remainingURLs) == 0) {
-		err = notMetError{errors.New("no other node's endpoint list would show this removal: add a node that remains to --admin-url")}
+	if err != nil || !removesURL || len(check.remainingURLs) == 0 {
+		return nil, err
 	}
-	return check, err
+	return check, nil
 }
 
-// sendOwnRemoval removes the node that serves the request. Its peers may drop it before it learns the outcome, so the
-// endpoint list of a remaining node counts as a response too.
-func (s *session) sendOwnRemoval(ctx context.Context, selection adminapi.NodeSelection) error {
+// sendRemoval removes the drained nodes from the roster. Any attempt may reach one of them, whose peers may drop it before it
+// learns the outcome. So the endpoint list of a remaining node counts as a response too.
+func (s *session) sendRemoval(ctx context.Context, selection adminapi.NodeSelection) error {
 	check, err := s.planRemovalCheck(ctx, selection.IDs)
 	if err != nil {
 		return err
@@ -98,7 +91,7 @@ func (s *session) sendOwnRemoval(ctx context.Context, selection adminapi.NodeSel
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		for sleep(ctx, retryDelay) == nil {
+		for check != nil && sleep(ctx, retryDelay) == nil {
 			if s.isRemovalListed(ctx, check) {
 				cancel(errConfirmed)
 			}
@@ -111,7 +104,7 @@ func (s *session) sendOwnRemoval(ctx context.Context, selection adminapi.NodeSel
 }
 
 // isRemovalListed asks one random remaining node.
-func (s *session) isRemovalListed(ctx context.Context, check removalCheck) bool {
+func (s *session) isRemovalListed(ctx context.Context, check *removalCheck) bool {
 	baseURL := check.remainingURLs[rand.N(len(check.remainingURLs))]
 	response, err := s.sendPublicRequest(ctx, check.clusterID, baseURL+publicapi.EndpointsPath+"?"+publicapi.CompactEndpointsQuery)
 	var list publicapi.EndpointList
