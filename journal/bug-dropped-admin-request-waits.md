@@ -1,4 +1,4 @@
-# A dropped administrative request waits for its timeout (open)
+# A dropped administrative request waited for its timeout
 
 **Found by** a test of the commands behind a faulty proxy.
 
@@ -6,7 +6,11 @@
 
 **Cause.** A command sends another copy of a request only after a probe of its URL is lost. Here none is, so the request looks like a slow one.
 
-**Options.** Neither was built. A copy after a fixed delay would multiply the surveys during an outage, when they are slowest, and [that has sustained one](bug-scrapes-sustain-outage.md).
+**Fix.** A query gets one copy after half of its time limit, which is 5 s for `status` and 12.5 s for other commands. The first request continues. An action needs none, because its default timeout allows a second attempt.
+
+Repeated copies were rejected, because they multiply the surveys during an outage, and [that has sustained one](bug-scrapes-sustain-outage.md).
 A node could acknowledge each request with an informational response, but not every proxy forwards those.
 
-**Test.** The expected failure `TestQuerySurvivesAProxyThatDropsOneRequestAndNoProbe`.
+**Cost.** A command whose survey is that slow causes two.
+
+**Tests.** `TestQuerySurvivesAProxyThatDropsOneRequestAndNoProbe` and `TestSlowQueryGetsOneCopyAndKeepsItsFirstRequest`.

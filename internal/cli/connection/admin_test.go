@@ -19,7 +19,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/failover"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 const revokedTokenID = "0123456789abcdef"
@@ -263,13 +262,26 @@ func TestQuerySurvivesAProxyThatDropsOneRequestAndNoProbe(t *testing.T) {
 		}
 	}))
 	settings.Timeout = 10 * time.Second // The default of "shiftkv status".
-	getNodeStatus := func() error {
-		_, err := CallAdmin(t.Context(), settings, func(error) {}, (*adminapi.Client).GetNodeStatus)
-		return err
+	if _, err := CallAdmin(t.Context(), settings, func(error) {}, (*adminapi.Client).GetNodeStatus); err != nil {
+		t.Error(err)
 	}
-	violation := getNodeStatus()
-	if err := getNodeStatus(); err != nil {
-		t.Fatalf("without a dropped request, the query returned %v", err)
+}
+
+func TestSlowQueryGetsOneCopyAndKeepsItsFirstRequest(t *testing.T) {
+	t.Parallel()
+	var queryCount atomic.Int32
+	settings := newTestSettings(new(failover.Resolver), startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		if isProbe := request.Header.Get("Authorization") == ""; !isProbe {
+			queryCount.Add(1)
+			select {
+			case <-time.After(7 * time.Second):
+			case <-request.Context().Done():
+			}
+		}
+		serveAsHealthyNode(writer, request)
+	}))
+	settings.Timeout = 10 * time.Second
+	if _, err := CallAdmin(t.Context(), settings, func(error) {}, (*adminapi.Client).GetNodeStatus); err != nil || queryCount.Load() != 2 {
+		t.Errorf("got %v after %d queries, expected a success after 2", err, queryCount.Load())
 	}
-	knownbug.ExpectFailure(t, "bug-dropped-admin-request-waits", violation)
 }

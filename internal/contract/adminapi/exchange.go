@@ -56,8 +56,8 @@ type request struct {
 	body   []byte
 }
 
-// sendRequest sends another copy of the request only on evidence that one is lost, and never because it is slow: a
-// survey of the cluster is slowest during an outage, which must not multiply it.
+// sendRequest sends another copy of the request on evidence that one is lost. A query that is only slow gets one, after half
+// of its time: a survey of the cluster is slowest during an outage, which must not multiply it.
 func sendRequest[Document any](ctx context.Context, client *Client, request request, input any) (none Document, err error) {
 	if client.urlError != nil {
 		return none, client.urlError
@@ -74,7 +74,8 @@ func sendRequest[Document any](ctx context.Context, client *Client, request requ
 		document Document
 		err      error
 	}
-	outcomes, detector := make(chan outcome, maxCopyCount), newLossDetector(ctx, client)
+	isQuery := request.method == http.MethodGet
+	outcomes, detector := make(chan outcome, maxCopyCount), newLossDetector(ctx, client, isQuery)
 	if len(request.body) > maxPromptBodySize {
 		detector.stopProbes()
 	}
@@ -99,7 +100,6 @@ func sendRequest[Document any](ctx context.Context, client *Client, request requ
 			// The refusal of an action may be the effect of a copy whose response is still to come.
 			_, isFromNode := errors.AsType[*publicapi.Problem](ended.err)
 			_, isFromProxy := errors.AsType[failover.UnexpectedResponseError](ended.err)
-			isQuery := request.method == http.MethodGet
 			if ended.err == nil || isFromNode && isQuery {
 				return ended.document, ended.err
 			}

@@ -26,15 +26,21 @@ type lossDetector struct {
 	// losses asks for another copy of the request. silence is closed if none can succeed.
 	losses, silence chan struct{}
 
+	// lateQuery fires once a query has used half of its time. A proxy may drop one request and no probe.
+	lateQuery <-chan time.Time
+
 	client     *Client
 	ctx        context.Context
 	stopProbes context.CancelFunc
 	started    sync.Once
 }
 
-func newLossDetector(ctx context.Context, client *Client) *lossDetector {
+func newLossDetector(ctx context.Context, client *Client, isQuery bool) *lossDetector {
 	detector := &lossDetector{client: client, losses: make(chan struct{}, 1), silence: make(chan struct{})}
 	detector.ctx, detector.stopProbes = context.WithCancel(ctx)
+	if deadline, exists := ctx.Deadline(); exists && isQuery {
+		detector.lateQuery = time.After(time.Until(deadline) / 2)
+	}
 	return detector
 }
 
@@ -48,6 +54,12 @@ func (detector *lossDetector) startProbes() {
 func (detector *lossDetector) runProbes() {
 	results, lossCount := make(chan bool), 0
 	var copiedAt time.Time
+	requestCopy := func() {
+		if time.Since(copiedAt) >= minCopyInterval && len(detector.losses) == 0 {
+			copiedAt = time.Now()
+			detector.losses <- struct{}{}
+		}
+	}
 	for nextProbe := time.After(probeDelay); lossCount < maxConsecutiveLossCount; {
 		select {
 		case <-detector.ctx.Done():
@@ -55,12 +67,14 @@ func (detector *lossDetector) runProbes() {
 		case <-nextProbe:
 			nextProbe = time.After(probeInterval)
 			go detector.sendProbe(results)
+		case <-detector.lateQuery:
+			requestCopy()
 		case isLost := <-results:
-			if !isLost {
+			if isLost {
+				lossCount++
+				requestCopy()
+			} else {
 				lossCount = 0
-			} else if lossCount++; time.Since(copiedAt) >= minCopyInterval && len(detector.losses) == 0 {
-				copiedAt = time.Now()
-				detector.losses <- struct{}{}
 			}
 		}
 	}
