@@ -15,8 +15,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 // testIssuer is a certificate with its key.
@@ -128,10 +126,9 @@ func TestCheckOnANodePassesBehindALoadBalancer(t *testing.T) {
 	c.blockPublicURL(1)
 	c.blockPublicURL(2)
 	c.waitForCheckResult(1, "nodes [1 2] fail at their public URL")
-	check := c.startCommand(c.token, "status --check", "--endpoints", c.getURL(1))
-	<-check.exited
-	isReported := strings.Contains(check.stderr.String(), "nodes [1 2] fail at their public URL")
-	knownbug.ExpectFailure(t, "bug-check-on-node-behind-balancer", getViolation(isReported, "status --check fails although the load balancer answers"))
+	c.waitForCheckResult(0, "2 of 2 probed answer", "--endpoints", c.getURL(1))
+	// Another name of node 0 is no load balancer.
+	c.waitForCheckResult(1, "nodes [1 2] fail at their public URL", "--endpoints", strings.Replace(c.getURL(0), "127.0.0.1", "localhost", 1))
 }
 
 func TestJoinedNodeWithItsInitialKeyFilesIsExplained(t *testing.T) {

@@ -7,17 +7,22 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/failover"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// The samples bound the probes of one command at any cluster size. Each URL gets one request, whatever its result.
+// The samples bound the probes of one command at any cluster size. No probe is repeated, whatever its result.
 const maxProbedNodes, maxProbedEndpoints = 32, 4
 
 var errUnchecked = errors.New("the timeout of the command has ended the probe")
@@ -27,6 +32,44 @@ type publicProbe struct {
 	// node is nil for an endpoint outside the roster, such as a load balancer.
 	node *adminapi.Node
 	err  error
+	// isLocal means that the URL is on this machine, so the probe has passed no firewall.
+	isLocal bool
+	// responderID is the publicapi.NodeIDHeader of a local endpoint outside the roster.
+	responderID string
+}
+
+func (probe *publicProbe) sendRequests(ctx context.Context, network failover.Network, clusterID string) {
+	var isLocal atomic.Bool
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		local, _ := info.Conn.LocalAddr().(*net.TCPAddr)
+		remote, _ := info.Conn.RemoteAddr().(*net.TCPAddr)
+		isLocal.Store(local != nil && remote != nil && (remote.IP.IsLoopback() || remote.IP.Equal(local.IP)))
+	}})
+	if probe.err = network.ProbePublicURL(traced, clusterID, probe.url); probe.err != nil && ctx.Err() != nil {
+		probe.err = errUnchecked
+	}
+	if probe.isLocal = isLocal.Load(); probe.isLocal && probe.node == nil {
+		// After an error, responderID names no node.
+		response, _ := network.SkipVerification().GetPublic(ctx, clusterID, strings.TrimSuffix(probe.url, "/")+publicapi.ReadinessPath, failover.ConnectTimeout)
+		probe.responderID = response.Header.Get(publicapi.NodeIDHeader)
+	}
+}
+
+// isBehindBalancer reports that the nodes may accept connections only from a load balancer: an endpoint outside the roster
+// serves, and no node does at its own URL. The nodes of this machine may, unless the endpoint is only another name of theirs.
+func isBehindBalancer(serving []publicProbe) bool {
+	var localIDs []string
+	for _, probe := range serving {
+		if probe.node != nil && !probe.isLocal {
+			return false
+		} else if probe.node != nil {
+			localIDs = append(localIDs, strconv.Itoa(int(probe.node.ID)))
+		}
+	}
+	return slices.ContainsFunc(serving, func(probe publicProbe) bool {
+		reachesOtherNode := !probe.isLocal || probe.responderID != "" && !slices.Contains(localIDs, probe.responderID)
+		return probe.node == nil && (len(localIDs) == 0 || reachesOtherNode)
+	})
 }
 
 func drawSample[Item any](items []Item, maxCount int) (sample []Item) {
@@ -58,12 +101,7 @@ func probePublicURLs(ctx context.Context, network failover.Network, status admin
 	}
 	var requests sync.WaitGroup
 	for index := range probes {
-		requests.Go(func() {
-			probe := &probes[index]
-			if probe.err = network.ProbePublicURL(ctx, status.ClusterID, probe.url); probe.err != nil && ctx.Err() != nil {
-				probe.err = errUnchecked
-			}
-		})
+		requests.Go(func() { probes[index].sendRequests(ctx, network, status.ClusterID) })
 	}
 	requests.Wait()
 	return probes
@@ -75,12 +113,12 @@ func summarizeProbes(probes []publicProbe, readyIDs []wire.NodeID, hasCAFile boo
 	knowsAuthority := hasCAFile || slices.ContainsFunc(probes, func(probe publicProbe) bool {
 		return probe.node != nil && probe.err == nil && strings.HasPrefix(probe.url, "https:")
 	})
-	hasServingNode := false
+	var serving []publicProbe
 	for _, probe := range probes {
 		isUnverified := errors.Is(probe.err, failover.ErrUnknownAuthority) && !knowsAuthority
 		switch {
 		case probe.err == nil || isUnverified:
-			hasServingNode = hasServingNode || probe.node != nil
+			serving = append(serving, probe)
 			if access.ServingCount++; isUnverified {
 				access.UnverifiedCount++
 			}
@@ -91,8 +129,7 @@ func summarizeProbes(probes []publicProbe, readyIDs []wire.NodeID, hasCAFile boo
 			access.Failures = append(access.Failures, adminapi.PublicURLFailure{ID: probe.node.ID, URL: probe.url, Error: probe.err.Error()})
 		}
 	}
-	// The nodes may accept connections only from the load balancer.
-	if isBehindBalancer := access.ServingCount > 0 && !hasServingNode; isBehindBalancer {
+	if isBehindBalancer(serving) {
 		access.Failures, access.UncheckedCount = nil, 0
 	}
 	slices.SortFunc(access.Failures, func(first, second adminapi.PublicURLFailure) int { return cmp.Compare(first.ID, second.ID) })
