@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
@@ -27,8 +28,9 @@ type undoPlanner struct {
 	// isSelected is indexed by token ID, and reports that its changes are undone.
 	isSelected   map[string]bool
 	earlierUndos undoRecords
-	// taintedHashes becomes the record of this undo.
+	// taintedHashes becomes the record of this undo. taintedMutex guards it while keys are read concurrently.
 	taintedHashes []uint64
+	taintedMutex  sync.Mutex
 	// periods are those that can have a change to undo.
 	periods []undoPeriod
 }
@@ -166,7 +168,7 @@ func (planner *undoPlanner) readTimelines(ctx context.Context, keys []string) ([
 				state.hasRevokedWriter = planner.hasRevokedWriter(change)
 				folded := &timelines[keyIndex]
 				if folded.addChange(change, state, planner.isUndone(change)); folded.cleanState != nil {
-					planner.taintedHashes = append(planner.taintedHashes, hashChange(change), hashState(change.Key, state))
+					planner.addTaintedHashes(hashChange(change), hashState(change.Key, state))
 				}
 				return nil
 			})
@@ -176,6 +178,12 @@ func (planner *undoPlanner) readTimelines(ctx context.Context, keys []string) ([
 		}
 	}
 	return timelines, nil
+}
+
+func (planner *undoPlanner) addTaintedHashes(hashes ...uint64) {
+	planner.taintedMutex.Lock()
+	defer planner.taintedMutex.Unlock()
+	planner.taintedHashes = append(planner.taintedHashes, hashes...)
 }
 
 // startPeriod gives each timeline its key's state in file, which may be nil.

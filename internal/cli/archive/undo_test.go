@@ -3,6 +3,7 @@ package archive
 import (
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -217,6 +218,9 @@ func TestUndoSelectsDescendantsOfRevokedToken(t *testing.T) {
 
 // The keys span several chunks of the base, and several concurrent ranges of a lookup.
 func TestUndoOfManyKeys(t *testing.T) {
+	// Pebble pools channels for an index of several blocks, and synctest forbids those of another bubble. Two collections empty a pool.
+	runtime.GC()
+	runtime.GC()
 	runArchiveTest(t, func(t *testing.T, a *testArchive) {
 		const keyCount = 4*minKeysPerRange + 1
 		for index := range keyCount {
@@ -231,5 +235,9 @@ func TestUndoOfManyKeys(t *testing.T) {
 		a.requireState(since, "1", expected)
 		a.requireUndo(UndoOptions{Since: since}, true, outcomes)
 		a.requireValues(expected)
+		// Each key has the hashes of its forged change and of its forged state.
+		if hashes, err := loadUndoRecords(a.directory); err != nil || len(hashes) != 2*keyCount {
+			t.Fatalf("the undo record has %d hashes and the error %v, expected %d hashes", len(hashes), err, 2*keyCount)
+		}
 	})
 }
