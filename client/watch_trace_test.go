@@ -28,13 +28,27 @@ func parseTraceKey(text string) (key string, version int) {
 	return key, version
 }
 
+// tracedStream queues the writes of a trace for the handler's goroutine, which owns the response.
+type tracedStream struct {
+	query  string
+	writes chan func(scriptedStream)
+}
+
 func runWatchTrace(t *testing.T, steps []string) {
-	streams := make(chan scriptedStream, len(steps))
+	streams := make(chan tracedStream, len(steps))
 	watch := startStreams(t, 2, func(stream scriptedStream) {
-		streams <- stream
-		stream.sleep(time.Hour)
+		writes := make(chan func(scriptedStream), len(steps))
+		streams <- tracedStream{stream.request.URL.RawQuery, writes}
+		for {
+			select {
+			case write := <-writes:
+				write(stream)
+			case <-stream.request.Context().Done():
+				return
+			}
+		}
 	}).startWatch(t)
-	var stream scriptedStream
+	var stream tracedStream
 	for _, step := range steps {
 		verb, argument, _ := strings.Cut(step, " ")
 		milliseconds, _ := strconv.Atoi(argument)
@@ -52,20 +66,20 @@ func runWatchTrace(t *testing.T, steps []string) {
 		case "accept":
 			select {
 			case stream = <-streams:
-				actual = stream.request.URL.RawQuery
+				actual = stream.query
 			case <-time.After(maxReconnectionJitter + millisecond):
 				actual = "no stream"
 			}
 		case "change":
 			if key, version := parseTraceKey(argument); version == 0 {
-				stream.sendAbsence(key)
+				stream.writes <- func(s scriptedStream) { s.sendAbsence(key) }
 			} else {
-				stream.sendValue(key, version)
+				stream.writes <- func(s scriptedStream) { s.sendValue(key, version) }
 			}
 		case "proof":
-			stream.sendCurrent(time.Duration(milliseconds) * millisecond)
+			stream.writes <- func(s scriptedStream) { s.sendCurrent(time.Duration(milliseconds) * millisecond) }
 		case "sleep":
-			stream.sendText(":" + strings.Repeat(" ", 3*minStreamRate) + "\n\n")
+			stream.writes <- func(s scriptedStream) { s.sendText(":" + strings.Repeat(" ", 3*minStreamRate) + "\n\n") }
 			time.Sleep(time.Duration(milliseconds) * millisecond)
 		case "update":
 			ctx, cancel := context.WithTimeout(t.Context(), millisecond)

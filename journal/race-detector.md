@@ -1,0 +1,15 @@
+# The race detector in CI
+
+**Problem.** CI ran no race detector. It took 16 minutes on 32 cores, and must stay under 20.
+
+**First run.** On 4 shared cores, all packages but the protocol, the simulator and the integration tests took 38 CPU-minutes. It reported two races: [the record of an undo](bug-undo-record-loses-hashes.md),
+and `TestWatchTraces`, which wrote to a response from outside its handler. Four tests of the harness failed with no report, and the one that was read had exceeded a deadline.
+
+| Option | Verdict |
+|---|---|
+| `go test -race` as an ordinary step | Every deadline in a test would have to hold at a tenth of the speed. |
+| Run it beside the JavaScript tests, which leave the cores idle | Those use real time, so the load could fail them. |
+| **Fail only for a report, and run beside the linter and the simulations of the next format** | Chosen: `scripts/check-races`. No step beside it depends on timing, and the ordinary run judges every assertion. |
+
+`GORACE=log_path` also collects the reports of the integration tests' node processes, whose output a passing test discards. A timeout of 330 s bounds the step, which says so if that ended any test.
+With the undo's race restored, the script exits with 1.
