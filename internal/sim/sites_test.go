@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
@@ -50,10 +51,14 @@ func TestReadAcrossSitesTakesOneRoundTrip(t *testing.T) {
 			t.Parallel()
 			profile := newSiteProfile(continentalRoundTrips...)
 			adjust(&profile)
-			run, ratios := startReadRun(t, profile, 1), [profileSiteCount][]float64{}
+			run, ratios, latencies := startReadRun(t, profile, 1), [profileSiteCount][]float64{}, [profileSiteCount][]time.Duration{}
 			run.onRead = func(via wire.NodeID, key history.KeyIndex, latency time.Duration) {
-				site := run.GetMachine(via).Site
-				ratios[site] = append(ratios[site], float64(latency)/float64(run.getMajorityRoundTrip(via, key)))
+				site, roundTrip := run.GetMachine(via).Site, run.getMajorityRoundTrip(via, key)
+				ratios[site] = append(ratios[site], float64(latency)/float64(roundTrip))
+				// Only zones make a group even. TestGroupsWithoutZonesFavorNoSite limits the share of the uneven ones.
+				if !profile.hasNoZones || roundTrip <= evenMajorityDistances[site]+time.Millisecond {
+					latencies[site] = append(latencies[site], latency)
+				}
 			}
 			result := run.measureReads()
 			if t.Log(result); result.errorCount > 0 || result.loadRatio > 4 {
@@ -64,12 +69,38 @@ func TestReadAcrossSitesTakesOneRoundTrip(t *testing.T) {
 					t.Errorf("the median read at site %d takes %.2f round trips to the nearest majority, expected at most 1.3", site, siteRatios[len(siteRatios)/2])
 				}
 				// The ratios would excuse groups whose majorities are distant. Only a block may move a majority.
-				if median, limit := result.siteMedians[site], (evenMajorityDistances[site]+time.Millisecond)*13/10; profile.blockedShare == 0 && median > limit {
+				slices.Sort(latencies[site])
+				if median, limit := latencies[site][len(latencies[site])/2], (evenMajorityDistances[site]+time.Millisecond)*13/10; profile.blockedShare == 0 && median > limit {
 					t.Errorf("the median at site %d is %v, expected at most %v", site, median, limit)
 				}
 			}
 		})
 	}
+}
+
+// A draw that preferred fast replies would give the leader's site the majority of most groups.
+func TestGroupsWithoutZonesFavorNoSite(t *testing.T) {
+	t.Parallel()
+	const groupCount = 120
+	profile := newSiteProfile(continentalRoundTrips...)
+	profile.nodeCount, profile.hasNoZones = 60, true
+	config := sim.Config{Seed: 1, NodeCount: profile.nodeCount, ShardCount: 1, Settings: wire.Settings{EpochDuration: time.Second, RelocationPeriod: 24 * time.Hour}}
+	profile.applySites(&config)
+	f := startFixture(t, config)
+	unevenCount, size := 0, len(f.getDescriptor().Members)
+	for range groupCount {
+		f.rotate(1)
+		var memberCounts [profileSiteCount]int
+		for _, member := range f.getDescriptor().Members {
+			memberCounts[f.GetMachine(member.Node).Site]++
+		}
+		if slices.Max(memberCounts[:]) > size/2 {
+			unevenCount++
+		}
+	}
+	expectedCount := groupCount * profileSiteCount * placement.GetHypergeometricTail(profile.nodeCount, profile.nodeCount/profileSiteCount, size, placement.GetMajority(size))
+	// The factor allows for about six standard deviations.
+	f.require(float64(unevenCount) <= 2.5*expectedCount, "%d of %d groups have their majority at one site, expected about %.0f", unevenCount, groupCount, expectedCount)
 }
 
 func TestZonesOfOneDataCenterAddNoReadRequests(t *testing.T) {
