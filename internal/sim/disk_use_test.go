@@ -63,3 +63,39 @@ func checkDiskUse(t *testing.T, getKeys keySchedule, feedRetention time.Duration
 	meanByteCount := byteSums[2] * stepsPerSample / stepCount
 	f.require(meanByteCount <= maxMeanByteCount, "the mean disk use in the last third is %d bytes, expected at most %d", meanByteCount, maxMeanByteCount)
 }
+
+func TestSpaceOfDeletedValuesReturnsAfterTheDefaultRetention(t *testing.T) {
+	t.Parallel()
+	const keyCount = 100
+	config := newFeedConfig()
+	config.NodeCount, config.Tuning.GroupSize, config.Settings.FeedRetention = 3, 3, 0
+	config.Settings.EpochDuration, config.Tuning.WatermarkWindow = time.Minute, 0
+	f := startFixture(t, config)
+	f.putKeys(keyCount, objectSize)
+	for key := range history.KeyIndex(keyCount) {
+		f.save(f.NewDelete(key))
+	}
+	f.SetLayoutFrozen(false)
+	f.RunFor(wire.DefaultFeedRetention - 5*time.Minute)
+	f.require(len(f.listCopies()) >= keyCount, "the disks have %d objects within the retention, expected at least %d", len(f.listCopies()), keyCount)
+	f.RunFor(10 * time.Minute)
+	f.requireObjectCount(0)
+}
+
+// No deletion notice arrives, so only the sweep below the watermark can free the space.
+func TestWatermarkSweepCollectsValuesWhoseDeletionsAreLost(t *testing.T) {
+	t.Parallel()
+	const keyCount = 20
+	config := newMaintenanceConfig()
+	config.Settings.FeedRetention = time.Second
+	f := startFixture(t, config)
+	dropMessages[*wire.DeleteNotice](f, nil)
+	f.putKeys(keyCount, objectSize)
+	for key := range history.KeyIndex(keyCount) {
+		f.save(f.NewDelete(key))
+	}
+	f.RunFor(time.Minute)
+	f.require(len(f.listCopies()) >= keyCount, "the disks have %d objects in the frozen layout, expected at least %d", len(f.listCopies()), keyCount)
+	f.SetLayoutFrozen(false)
+	f.requireObjectCount(0)
+}

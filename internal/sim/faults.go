@@ -81,6 +81,8 @@ type faultInjector struct {
 	images [][]DiskImage
 	// holdingSenders lists the nodes whose messages are being held.
 	holdingSenders []wire.NodeID
+	// maxMajorityLead and maxMajorityLag are the greatest errors that a majority of the clocks has had in each direction.
+	maxMajorityLead, maxMajorityLag time.Duration
 	// upgrader is nil unless a seed runs two programs.
 	upgrader *upgrader
 }
@@ -293,9 +295,8 @@ func (f *faultInjector) stepClock() {
 	id := f.drawNode()
 	limit := drawElement(f.random, 200*time.Millisecond, 10*time.Second, time.Hour, 1000*time.Hour)
 	step := simenv.DrawDuration(f.random, -limit, limit)
-	f.cluster.StepClock(id, step)
-	f.countWrongClockMajority()
-	f.schedule(3*f.drawDuration(), func() { f.cluster.StepClock(id, -step) })
+	f.applyClockStep(id, step)
+	f.schedule(3*f.drawDuration(), func() { f.applyClockStep(id, -step) })
 }
 
 func (f *faultInjector) failSync() {

@@ -17,8 +17,6 @@ const (
 	feedChangeCount     = "feed_change"
 	feedCurrentKeyCount = "feed_current_key"
 	feedExpiryCount     = "feed_expiry"
-	// wrongClockMajorityCount counts the clock steps after which the cluster time may be wrong by half of the default retention.
-	wrongClockMajorityCount = "wrong_clock_majority"
 )
 
 // addFeed draws the settings of the change feed. A third of the seeds keep no superseded value, because the retention
@@ -66,16 +64,19 @@ func (r *seedRun) requireEqualMirrors() {
 	}
 }
 
-func (f *faultInjector) countWrongClockMajority() {
-	nodes := f.cluster.ListNodes()
-	nodeCount := len(nodes)
-	if right := slices.DeleteFunc(nodes, func(id wire.NodeID) bool {
-		return f.cluster.GetMachine(id).ClockOffset.Abs() > wire.DefaultFeedRetention/2
-	}); 2*len(right) <= nodeCount {
-		f.counts[wrongClockMajorityCount]++
+// applyClockStep steps the clock of id, and records how far a majority of all clocks is then wrong in one direction.
+func (f *faultInjector) applyClockStep(id wire.NodeID, step time.Duration) {
+	f.cluster.StepClock(id, step)
+	var offsets []time.Duration
+	for _, node := range f.cluster.ListNodes() {
+		offsets = append(offsets, f.cluster.GetMachine(node).ClockOffset)
 	}
+	slices.Sort(offsets)
+	f.maxMajorityLead = max(f.maxMajorityLead, offsets[(len(offsets)-1)/2])
+	f.maxMajorityLag = max(f.maxMajorityLag, -offsets[len(offsets)/2])
 }
 
+// mayExpireCursor excuses wrong clocks only if their majority, which defines the cluster time, has spanned the retention.
 func (r *seedRun) mayExpireCursor(cause error) bool {
 	switch {
 	case r.Config.Seed >= firstOperatorSeed:
@@ -83,5 +84,6 @@ func (r *seedRun) mayExpireCursor(cause error) bool {
 	case errors.Is(cause, api.ErrCursorReset):
 		return false
 	}
-	return r.Config.Settings.FeedRetention < time.Hour || r.faults.counts[wrongClockMajorityCount] > 0 || r.Config.Tuning.SkipsValueRetention && errors.Is(cause, api.ErrChangeLost)
+	clusterTimeSpan := r.Now() + r.faults.maxMajorityLead + r.faults.maxMajorityLag
+	return clusterTimeSpan > r.Config.Settings.FeedRetention || r.Config.Tuning.SkipsValueRetention && errors.Is(cause, api.ErrChangeLost)
 }
