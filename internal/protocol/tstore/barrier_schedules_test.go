@@ -13,7 +13,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
 
-var scheduleCount = flag.Uint64("schedules", 60, "the number of seeds of TestReadsSeeEveryAppliedWriteInRandomSchedules")
+var scheduleCount = flag.Uint64("schedules", 60, "the number of seeds of each test of random schedules")
 
 // randomSchedule takes the steps of a script at random, each among a random subset of the members. Messages that a step does not
 // deliver stay pending, so they may arrive after elections and restarts.

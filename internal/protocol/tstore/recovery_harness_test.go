@@ -3,6 +3,7 @@ package tstore
 import (
 	"errors"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -36,7 +37,8 @@ type scriptedGroup struct {
 
 	leaders map[uint64]wire.Incarnation
 	applied map[uint64]appliedEntry
-	// lastWriteIndex is the index of the newest write that any member has applied.
+	// lastWriteIndex is the index of the newest write that any member has applied. After a seal it is the maximum,
+	// because the successor may have applied any write.
 	lastWriteIndex uint64
 	writeCount     int
 }
@@ -231,7 +233,12 @@ func (s *scriptedGroup) checkEntry(g *group, entry wire.Entry) {
 	if scope, _ := wire.GetCommandScope(entry.Command); scope == wire.ScopeOneKey {
 		s.lastWriteIndex = max(s.lastWriteIndex, position.Index)
 	}
+	if g.machine.isSealed() {
+		s.lastWriteIndex = math.MaxUint64
+	}
 }
+
+func (s *scriptedGroup) isSealed() bool { return s.lastWriteIndex == math.MaxUint64 }
 
 // restoreNetwork delivers all pending and later messages.
 func (s *scriptedGroup) restoreNetwork() {
