@@ -4,6 +4,7 @@
 
 **First run.** On 4 shared cores, all packages but the protocol, the simulator and the integration tests took 38 CPU-minutes. It reported two races: [the record of an undo](bug-undo-record-loses-hashes.md),
 and `TestWatchTraces`, which wrote to a response from outside its handler. Four tests of the harness failed with no report, and the one that was read had exceeded a deadline.
+The integration tests read a process's output while it was being written.
 
 | Option | Verdict |
 |---|---|

@@ -43,10 +43,28 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// process is one run of shiftkv. Its output may be read after exited is closed.
+// outputBuffer may be read while a process writes to it.
+type outputBuffer struct {
+	mutex   sync.Mutex
+	content bytes.Buffer
+}
+
+func (b *outputBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.content.Write(data)
+}
+
+func (b *outputBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.content.String()
+}
+
+// process is one run of shiftkv. Its output is complete once exited is closed.
 type process struct {
 	command        *exec.Cmd
-	stdout, stderr bytes.Buffer
+	stdout, stderr outputBuffer
 	exited         chan struct{}
 }
 
