@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -90,19 +89,17 @@ func TestAcknowledgedDivergenceServesReadsWithFullDisks(t *testing.T) {
 
 // The bug is a race between the recoveries, so one seed can miss it.
 func TestWaivedNodeThatReturnsBeforeTheSwitchBlocksNoRecovery(t *testing.T) {
-	var violations []error
 	for seed := range uint64(12) {
-		violations = append(violations, returnWaivedNodeBeforeTheSwitch(t, seed+1))
+		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) { returnWaivedNodeBeforeTheSwitch(t, seed+1) })
 	}
-	knownbug.ExpectFailure(t, "bug-diverged-node-blocks-recovery", errors.Join(violations...))
 }
 
 // The disk of lagging delays the switch until the power loss. waived knows that the lost write was committed.
-func returnWaivedNodeBeforeTheSwitch(t *testing.T, seed uint64) error {
+func returnWaivedNodeBeforeTheSwitch(t *testing.T, seed uint64) {
 	config := newConfig()
 	config.Seed, config.NodeCount, config.Tuning.GroupSize = seed, 3, 0
 	f := startFixture(t, config)
-	f.saveVia(0, f.NewPut(0, inlineSize))
+	kept := f.saveVia(0, f.NewPut(0, inlineSize))
 	f.RunFor(time.Second)
 	emptied, lagging, waived := f.getLeader(), f.getFollowers()[0], f.getFollowers()[1]
 	f.ExceedFaultBound()
@@ -124,9 +121,12 @@ func returnWaivedNodeBeforeTheSwitch(t *testing.T, seed uint64) error {
 	f.setSpaceLevel(env.SpaceSufficient, f.ListNodes())
 	f.Restart(f.ListNodes()...)
 	f.RunFor(2 * recoveryTimeout)
-	_, violation := f.GetShardStatus(lagging, dataShard)
-	if violation != nil {
-		f.requireAwaitedNodes(lagging, waived)
+	if epoch := f.getStatus().DivergedEpoch; epoch != 0 {
+		err := f.AcknowledgeDivergence(lagging, dataShard, epoch)
+		f.require(err == nil, "AcknowledgeDivergence: %v", err)
 	}
-	return violation
+	f.require(f.getDescriptor().Group.Epoch > 1<<20, "epoch %d is from before a generation switch", f.getEpoch())
+	f.requireValueOnAllNodes(kept)
+	// The history has these reads, but not the write of kept.
+	f.DiscardHistory()
 }

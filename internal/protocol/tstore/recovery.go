@@ -279,10 +279,14 @@ func (r *recovery) requestReply(race *rpc.Race, node wire.NodeID, request wire.V
 	race.Call(node, request, func(body wire.Value) {
 		switch reply := body.(type) {
 		case *wire.RecoveryReply:
-			if reply.IsDiverged {
-				r.divergence.reportDivergence()
-			} else {
+			if !reply.IsDiverged {
 				done(reply)
+				return
+			}
+			r.divergence.reportDivergence()
+			// An administrator has given up the history of node, and this group has acknowledged no write since.
+			if r.hasWaiver() && !slices.Contains(r.waivedNodes, node) {
+				r.waivedNodes = append(r.waivedNodes, node)
 			}
 		case *wire.Refusal:
 			r.directory.Learn(reply.Descriptor, node)
@@ -294,8 +298,9 @@ func (r *recovery) requestReply(race *rpc.Race, node wire.NodeID, request wire.V
 }
 
 func (r *recovery) handleRequest(caller rpc.Caller, request *wire.RecoveryRequest) {
-	// After a recovery, the leader would overwrite the entries that only the sender has.
-	if r.divergence.detectDivergence(request.Applied) {
+	// After a recovery, the leader would overwrite the entries that only the sender has. A member that has left the group
+	// for a divergence answers no round.
+	if r.divergence.detectDivergence(request.Applied) || r.raft.hasFailed && r.divergence.hasDiverged {
 		caller.Reply(&wire.RecoveryReply{IsDiverged: true})
 		return
 	}
