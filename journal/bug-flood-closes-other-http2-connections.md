@@ -14,6 +14,6 @@ Each row is one run of about 30 s on a busy machine. The flood repeats each refu
 | 4,000 with 8 watches and headers of 7 KB | 47 of 7,851 | 0 of 8,023 | 242 | 235 |
 | 2,000 with 32 watches | 65 of 4,805 | 13 of 4,634 | 278, and 298 in another run | 315 |
 
-These runs had a high CPU priority. [The memory, and the displacement of idle connections on a saturated node](bug-http2-streams-exceed-memory-limit.md), remain open.
+These runs had a high CPU priority. [A later fix](bug-http2-streams-exceed-memory-limit.md) bounds the memory.
 
 **Test.** `TestShortageOfMemoryClosesOnlyTheHTTP2ConnectionsOfAFlood`.

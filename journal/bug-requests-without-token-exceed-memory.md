@@ -21,4 +21,4 @@ An independent test then reached 340 MiB within both limits, because fasthttp ke
 
 **Cost.** One lock for each write or large response of a connection that has had no upload, and for each batch response above 4 KiB. It was not timed.
 
-**Tests.** `TestHeaderWithTooManyFieldsIsRefused` and `TestBatchChargesItsEncodedResponse`. The call of the guard has no test of its own. The kernel's buffers and HTTP/2 streams remain known issues.
+**Tests.** `TestHeaderWithTooManyFieldsIsRefused` and `TestBatchChargesItsEncodedResponse`. The call of the guard has no test of its own. [The kernel's buffers](bug-unsent-bytes-outside-memory-limit.md) and [HTTP/2 streams](bug-http2-streams-exceed-memory-limit.md) have fixes of their own.

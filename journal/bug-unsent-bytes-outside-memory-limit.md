@@ -1,11 +1,35 @@
-# Clients that do not read fill the kernel's memory beyond `memory_limit`
+# Clients that did not read filled the kernel's memory beyond `memory_limit`
 
-**Open.** 5,000 followers that did not read held 325 MiB in the sockets of a node with a `memory_limit` of 256 MiB. The process had 149 MiB, and answered every other request.
-The run had no limit on the machine's memory, so the effect of reaching one is not measured.
+**Found by** a test of followers that stop reading.
 
-**Cause.** A socket takes 64 KiB of unsent bytes, and the node admits a connection for each 40 KiB of its limit. The default limit leaves only a third as much for the kernel.
-Any response of that size does the same. The connection is closed after 15 s, and the client can open another.
+**Symptom.** 5,000 such followers held 325 MiB in the sockets of a node with a `memory_limit` of 256 MiB. The default limit leaves only a third as much for the kernel.
 
-**Options.** A limit of 13 KiB would fit, but is less than a TLS record, and would add system calls to every large read. The node could instead count the connections whose writes are blocked, and evict beyond a budget.
+**Cause.** A socket takes 64 KiB of unsent bytes and one more packet, without blocking a write, and keeps them after its close. It also takes 128 KiB of input that nobody reads. No budget counted any of these.
 
-**Test.** `TestUnsentBytesFitBesideTheMemoryLimit` is an expected failure.
+**Fix.** Each write, and each input that may stay unread, is charged to a budget. When the charges reach it, `SO_MEMINFO` replaces them with the true sizes.
+
+- From an eighth of the limit on, a socket accepts 4 KiB, and the next only once it has sent those. That slows no reader's link. An event stream also has only those 4 KiB in flight.
+- Above a quarter, the node resets the connections with the oldest bytes.
+- A closed connection stays in the table until its response has left.
+
+| Option | Result |
+|---|---|
+| Count the connections whose writes block | Not built. Three responses of 16 KB block no write. |
+| Let writes wait for the budget | Not built. 250 stalled connections would then delay every large read. |
+| Throttle only the unsent bytes | On a full link of 500 Mbit/s, the bytes in flight cost 311 and 406 of 4,000 healthy followers their connections. With the small buffer, none of 5,000 lost it. |
+
+**Measurement.** One node of 256 MiB, and 5,000 addresses, in one run each. `ss` sampled the sockets once a second. The kernel enforced no limit.
+
+| Each connection | MiB in sockets before | After | Peak MiB of the process before | After |
+|---|---|---|---|---|
+| 12 unread values of 16 KB | 546 | 42 | 178 | 202 |
+| 3 such values | 387 | 44 | 90 | 198 |
+| The same, and `Connection: close` | 387 | 40 | 93 | 200 |
+| An unread watch of 100 KB | 546 | 41 | 178 | 214 |
+| A watch, and then 200 KB of input | 619 | 71 | 95 | 97 |
+
+**Cost.** The blocked responses now wait in the process, so its guard acts sooner: in two of those floods, new connections were refused for the first second, which before took 6,400 connections.
+A throttled node needs more system calls: 4,000 followers of 100 KB on loopback took 3.3 s of processor time instead of 2.4. Small reads and reads of 1 MB showed no difference beyond the noise.
+Input is measured every 100 ms, so it can exceed the budget by what the link delivers in that time. A closed socket with up to 8 KiB is limited only by the kernel's `tcp_max_orphans`. The budget needs Linux.
+
+**Tests.** `TestUnsentBytesFitBesideTheMemoryLimit`, `TestUnreadInputFitsBesideTheMemoryLimit` and `TestClosedConnectionLeavesTheTableOnceItsResponseIsSent`.

@@ -2,6 +2,7 @@ package listener
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"log/slog"
 	"net"
@@ -11,18 +12,22 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
 )
 
 // netHTTPAdapter serves HTTP/2 and HTTP/1.1 connections with net/http. It is the net.Listener of its own
 // server, because net/http has no other way to take a connection that is already open.
 type netHTTPAdapter struct {
-	handler   Handler
-	server    *http.Server
-	address   net.Addr
-	accepted  chan net.Conn
-	closed    chan struct{}
-	closeOnce sync.Once
+	handler Handler
+	server  *http.Server
+	// http2Server replaces the copy in net/http, which accepts only a *tls.Conn, and so no http2Input.
+	http2Server http2.Server //nolint:staticcheck // Its successor needs Go 1.27.
+	address     net.Addr
+	accepted    chan net.Conn
+	closed      chan struct{}
+	closeOnce   sync.Once
 	// streams counts the HTTP/2 requests in progress beyond the first of each connection.
 	streams *admission.Pool[ClientAddress, *Connection]
 }
@@ -65,7 +70,14 @@ func newNetHTTPAdapter(handler Handler, address net.Addr, streamCount int, logge
 			}
 		},
 	}
+	// This makes Shutdown send GOAWAY frames. It fails only for a server with a TLS configuration.
+	_ = http2.ConfigureServer(adapter.server, &adapter.http2Server) //nolint:staticcheck // As for http2Server.
 	return adapter
+}
+
+func (adapter *netHTTPAdapter) serveHTTP2(stream *tls.Conn) {
+	ctx := adapter.server.ConnContext(context.Background(), stream)
+	adapter.http2Server.ServeConn(newHTTP2Input(stream), &http2.ServeConnOpts{Context: ctx, BaseConfig: adapter.server}) //nolint:staticcheck // As for http2Server.
 }
 
 func (adapter *netHTTPAdapter) serve() {
@@ -103,6 +115,13 @@ func (adapter *netHTTPAdapter) Addr() net.Addr { return adapter.address }
 // ServeHTTP implements http.Handler. net/http sends 100 Continue by itself, on the first read of the body.
 func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
 	connection, _ := httpRequest.Context().Value(connectionContextKey{}).(*Connection)
+	if connection.isHTTP2 {
+		connection.unhandledStreamCount.Add(-1)
+		if len(httpRequest.Trailer) > maxHeaderFieldCount {
+			// A response could be blocked by the client's flow control, and would keep the fields in memory.
+			panic(http.ErrAbortHandler)
+		}
+	}
 	if source := adapter.serveRequest(writer, httpRequest, connection); source != nil {
 		// The stream has a timeout for each write. An error means that it is closed already.
 		controller := http.NewResponseController(writer)

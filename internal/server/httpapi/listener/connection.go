@@ -1,11 +1,9 @@
 package listener
 
 import (
-	"crypto/tls"
 	"io"
 	"net"
 	"net/netip"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -67,23 +65,30 @@ type Connection struct {
 	eventStreamCount atomic.Int32
 	// unfinishedResponseCount counts the HTTP/2 responses whose handlers are about to return, after which net/http writes again.
 	unfinishedResponseCount atomic.Int32
-	// idleSince is the time of the accept or of the last response. sendProgressAt is when sendCount left zero, or
-	// when sendProgressSize was last completed. Both are relative to the table's creation.
-	idleSince, sendProgressAt atomic.Int64
-	sentSize, receivedSize    atomic.Int64
+	// unhandledStreamCount counts the HTTP/2 streams that have not reached the handler, and may never do so.
+	unhandledStreamCount atomic.Int32
+	// idleSince is the time of the accept or of the last response. sendProgressAt is when sendCount left zero, or when sendProgressSize
+	// was last completed. unhandledSince is when unhandledStreamCount left zero. All are relative to the table's creation.
+	idleSince, sendProgressAt, unhandledSince atomic.Int64
+	sentSize, receivedSize                    atomic.Int64
 	// handshakeDelay is how long the ClientHello waited for this node. It adds to the age of the first request.
 	handshakeDelay             time.Duration
 	hasHandshake               bool
 	hasHadRequest, hasUploaded atomic.Bool
+	// hasNewInput reports a read of the socket since the last HTTP/2 stream. hasQueuedBurst reports a wait for pacers.furtherFrames.
+	hasNewInput, hasQueuedBurst atomic.Bool
 	// hasUnreadInput makes Close linger. isDrainedByNetHTTP exempts the connection from startDrain.
 	hasUnreadInput, isDrainedByNetHTTP atomic.Bool
+	account                            socketAccount
 	// polled, unless nil, has no goroutine that would notice interrupt.
 	polled atomic.Pointer[polledStream]
+	// http2Input, unless nil, may wait for a turn instead of the socket.
+	http2Input atomic.Pointer[http2Input]
 }
 
 // getConnection returns the connection under a stream that a listener passed to an adapter.
 func getConnection(stream net.Conn) *Connection {
-	if tlsStream, isTLS := stream.(*tls.Conn); isTLS {
+	if tlsStream, isTLS := stream.(interface{ NetConn() net.Conn }); isTLS {
 		stream = tlsStream.NetConn()
 	}
 	result, _ := stream.(*Connection)
@@ -133,16 +138,16 @@ func (connection *Connection) startSend() {
 
 func (connection *Connection) finishSend() { connection.sendCount.Add(-1) }
 
-// isStalled reports whether the client has stopped receiving its responses.
-func (connection *Connection) isStalled(now time.Time) bool {
-	return connection.sendCount.Load() > 0 && connection.getTimeSince(&connection.sendProgressAt, now) >= evictableDuration
+// isStalledFor reports whether the client stopped receiving its responses at least minDuration ago.
+func (connection *Connection) isStalledFor(now time.Time, minDuration time.Duration) bool {
+	return connection.sendCount.Load() > 0 && connection.getTimeSince(&connection.sendProgressAt, now) >= minDuration
 }
 
 // getIdleDuration returns how long the connection has waited for its client, or -1 if it serves a request. A
 // connection that has not sent complete headers is idle.
 func (connection *Connection) getIdleDuration(now time.Time) time.Duration {
 	switch {
-	case connection.isStalled(now):
+	case connection.isStalledFor(now, evictableDuration):
 		return connection.getTimeSince(&connection.sendProgressAt, now)
 	case !connection.isServing():
 		return connection.getTimeSince(&connection.idleSince, now)
@@ -156,6 +161,9 @@ func (connection *Connection) getIdleDuration(now time.Time) time.Duration {
 // connection has carried an upload with a valid token.
 func (connection *Connection) Read(buffer []byte) (int, error) {
 	count, err := connection.Conn.Read(buffer)
+	if connection.hasNewInput.Store(true); count == len(buffer) {
+		connection.chargeUnreadInput()
+	}
 	if connection.hasUploaded.Load() {
 		return count, err
 	}
@@ -175,8 +183,9 @@ func (connection *Connection) Read(buffer []byte) (int, error) {
 func (connection *Connection) Write(buffer []byte) (totalCount int, _ error) {
 	connection.startSend()
 	defer connection.finishSend()
-	for chunk := range slices.Chunk(buffer, sendProgressSize) {
-		count, err := connection.writeChunk(chunk)
+	for totalCount < len(buffer) {
+		count, err := connection.writeChunk(buffer[totalCount:])
+		connection.chargeSocket(int64(count) + writeOverheadSize)
 		if totalCount += count; err != nil {
 			return totalCount, err
 		}
@@ -187,9 +196,13 @@ func (connection *Connection) Write(buffer []byte) (totalCount int, _ error) {
 	return totalCount, nil
 }
 
-// writeChunk lets the frames of the only response in progress share a packet. If its client withholds the window,
+// writeChunk writes the start of buffer. It lets the frames of the only response in progress share a packet. If its client withholds the window,
 // the kernel sends them after about 200 ms.
-func (connection *Connection) writeChunk(chunk []byte) (int, error) {
+func (connection *Connection) writeChunk(buffer []byte) (int, error) {
+	if connection.updateThrottle() {
+		return writeAsSeparatePacket(connection.Conn, buffer[:min(len(buffer), throttledWriteSize)])
+	}
+	chunk := buffer[:min(len(buffer), sendProgressSize)]
 	if connection.unfinishedResponseCount.Load() == 1 && connection.requestCount.Load() == 1 {
 		return writeWithMoreToFollow(connection.Conn, chunk)
 	}
@@ -203,20 +216,37 @@ func addAndCheckBoundary(total *atomic.Int64, count int, interval int64) bool {
 
 // Interrupt closes the socket under the code that serves it, which then calls Close.
 func (connection *Connection) Interrupt() {
+	if connection.hasUnsentResponse() {
+		discardOnClose(connection.Conn)
+	}
 	_ = connection.Conn.Close()
 	if polled := connection.polled.Load(); polled != nil {
 		polled.signalInput()
 	}
+	if input := connection.http2Input.Load(); input != nil {
+		input.interruptRead()
+	}
 }
 
 // Close first discards unread input: closing a socket that has some sends a reset, and a client that is
-// still sending its body would see that instead of the response (RFC 9112, section 9.6).
+// still sending its body would see that instead of the response (RFC 9112, section 9.6). A connection stays
+// in the table while the kernel sends its last response, so that the socketBudget counts that.
 func (connection *Connection) Close() error {
 	if socket, isTCP := connection.Conn.(interface{ CloseWrite() error }); isTCP && connection.hasUnreadInput.Swap(false) {
 		if socket.CloseWrite() == nil && connection.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
 			_, _ = io.CopyN(io.Discard, connection, maxLingerBytes)
 		}
 	}
+	if connection.hasUnsentResponse() {
+		shutDownSocket(connection.Conn)
+		connection.account.isLingering.Store(true)
+		connection.table.scheduleMeasurement()
+		return nil
+	}
+	return connection.closeSocket()
+}
+
+func (connection *Connection) closeSocket() error {
 	connection.table.mutex.Lock()
 	connection.table.remove(connection)
 	connection.table.mutex.Unlock()

@@ -38,8 +38,12 @@ type ConnectionTable struct {
 	isDraining   atomic.Bool
 	drained      chan struct{}
 	eventStreams eventStreamSet
+	sockets      socketBudget
 	// droppedCount counts evicted and refused connections.
 	droppedCount, refusedHandshakeCount atomic.Uint64
+	// unreclaimableSize is the memory of the process after reclaimMemory has failed, and otherwise zero. reclaimMutex guards it.
+	unreclaimableSize uint64
+	reclaimMutex      sync.Mutex
 
 	mutex           sync.Mutex
 	guard           memoryGuard
@@ -50,10 +54,13 @@ type ConnectionTable struct {
 
 // NewConnectionTable returns an empty table for up to limit connections.
 func NewConnectionTable(limit int) *ConnectionTable {
-	return &ConnectionTable{
-		guard: newMemoryGuard(limit), createdAt: time.Now(), hashSeed: maphash.MakeSeed(), pacers: newPacers(runtime.Gosched),
+	table := &ConnectionTable{
+		guard: newMemoryGuard(limit), createdAt: time.Now(), hashSeed: maphash.MakeSeed(),
 		drained: make(chan struct{}), clientCounts: make(map[ClientAddress]*int), monitor: traffic.NewMonitor(time.Now()),
 	}
+	table.pacers = newPacers(runtime.Gosched, table.reclaimMemory, defaultMemoryLimit)
+	table.sockets.memoryLimit = defaultMemoryLimit
+	return table
 }
 
 // Add returns nil if the table refuses socket, which the caller must then close.
@@ -124,8 +131,7 @@ func (table *ConnectionTable) evictForMemory(now time.Time) bool {
 	return table.guard.isShort
 }
 
-// chargeInput reports whether the process lacks the memory for size bytes that an HTTP/2 connection has received. net/http
-// allocates about 15 KB for each stream before any admission, and a few bytes open one, so each read needs this check.
+// chargeInput reports whether the process lacks the memory for size bytes that an HTTP/2 connection has received.
 // While memory is short, a client may still send pacedInputSize in each minInputInterval, divided among its connections.
 // So a flood does not close the connections of other readers.
 func (table *ConnectionTable) chargeInput(connection *Connection, size int, now time.Time) (isExcessive bool) {
@@ -144,17 +150,27 @@ func (table *ConnectionTable) chargeInput(connection *Connection, size int, now 
 // evictStalled frees the memory and the streams of clients that have stopped receiving. Its callers lack those.
 func (table *ConnectionTable) evictStalled(now time.Time) {
 	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	if now.Sub(table.stallsCheckedAt) < stallCheckInterval {
-		return
+	isDue := now.Sub(table.stallsCheckedAt) >= stallCheckInterval
+	if isDue {
+		table.stallsCheckedAt = now
 	}
-	table.stallsCheckedAt = now
+	table.mutex.Unlock()
+	if isDue {
+		table.evictMatching(func(candidate *Connection) bool { return candidate.isStalledFor(now, evictableDuration) })
+	}
+}
+
+func (table *ConnectionTable) evictMatching(isMatch func(*Connection) bool) (hasEvicted bool) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
 	// remove changes only the current and the last element.
 	for _, candidate := range slices.Backward(table.connections) {
-		if candidate.isStalled(now) {
+		if isMatch(candidate) {
 			table.evict(candidate)
+			hasEvicted = true
 		}
 	}
+	return hasEvicted
 }
 
 // expireIdleConnections closes the connections that exceed idleTimeout, until the table is drained.

@@ -17,7 +17,7 @@ func (listener *Listener) SetStreamLimit(streamCount int) {
 }
 
 func (listener *Listener) SetPacers(newPacer func() *admission.Pacer[ClientAddress]) {
-	listener.connections.pacers = &pacers{newPacer(), newPacer(), newPacer(), newPacer(), newPacer()}
+	listener.connections.pacers = &pacers{newPacer(), newPacer(), newPacer(), newPacer(), newPacer(), newPacer(), newPacer()}
 }
 
 func (listener *Listener) GetPacers() (handshakes, anonymousRequests, tokenRequests *admission.Pacer[ClientAddress]) {
@@ -40,3 +40,7 @@ func (listener *Listener) EvictFirstConnection() *Connection {
 }
 
 func CountAcceptors() int { return countAcceptors() }
+
+func (listener *Listener) SetFramePacer(pacer *admission.Pacer[ClientAddress]) {
+	listener.connections.pacers.firstStreams, listener.connections.pacers.furtherFrames = pacer, pacer
+}

@@ -22,6 +22,7 @@ const (
 	// maxHeaderSize includes the request line, in which a key takes up to 3 KiB.
 	maxHeaderSize = 8 << 10
 	// maxHeaderFieldCount bounds the parsed form of an HTTP/1.1 header, in which a field of 4 bytes takes about 80.
+	// It also bounds the trailers that an HTTP/2 request declares.
 	maxHeaderFieldCount = 100
 	// A parser allocates its buffers again after headers of maxParsedSize bytes in total.
 	maxParsedSize = 2 * maxHeaderSize

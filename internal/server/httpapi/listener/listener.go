@@ -1,10 +1,11 @@
 // Package listener accepts HTTP connections within the node's limits, and passes their requests to a Handler.
 //
-// It serves HTTP/1.1 itself, with the parser of fasthttp, and passes HTTP/2 and administration to net/http. A Handler does
-// not depend on either library.
+// It serves HTTP/1.1 itself, with the parser of fasthttp, and passes HTTP/2 to x/net/http2 and administration to net/http.
+// A Handler depends on none of these libraries.
 package listener
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -73,7 +74,8 @@ func Bind(ctx context.Context, config Config) (*Listener, error) {
 		return nil, errors.Join(err, socket.Close())
 	}
 	connections := NewConnectionTable(config.MaxConnections)
-	connections.pacers = newPacers(yielder.yieldToPoller)
+	connections.pacers = newPacers(yielder.yieldToPoller, connections.reclaimMemory, config.MemoryLimit)
+	connections.sockets.memoryLimit = cmp.Or(config.MemoryLimit, defaultMemoryLimit)
 	var poller *socketPoller
 	if !config.UseNetHTTP {
 		if poller, err = startSocketPoller(connections, config.StartResponses, yielder.yieldToPoller); err != nil {
@@ -176,7 +178,9 @@ func (listener *Listener) startConnection(connection *Connection) {
 
 func (listener *Listener) startStream(stream net.Conn) {
 	switch {
-	case listener.config.UseNetHTTP || getConnection(stream).isHTTP2:
+	case getConnection(stream).isHTTP2:
+		go listener.netHTTP.serveHTTP2(stream.(*tls.Conn))
+	case listener.config.UseNetHTTP:
 		listener.netHTTP.serveConnection(stream)
 	case listener.poller != nil:
 		listener.poller.startStream(stream, listener.config.Handler)

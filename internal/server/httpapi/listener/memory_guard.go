@@ -24,6 +24,9 @@ type memoryUsage struct {
 	liveSize, totalSize, limit, collectionCount uint64
 }
 
+// exceedsLimit allows for the margin by which the garbage collector misses its target.
+func (usage memoryUsage) exceedsLimit() bool { return usage.totalSize > usage.limit+usage.limit/64 }
+
 func newMemoryGuard(maxConnections int) memoryGuard {
 	return memoryGuard{readMemory: readMemoryUsage, maxConnections: maxConnections, limit: maxConnections}
 }
@@ -61,7 +64,7 @@ func (guard *memoryGuard) updateLimit(connectionCount int, now time.Time) {
 	usage := guard.readMemory()
 	// With less room, the garbage collector would run all the time.
 	maxLiveSize := usage.limit / 5 * 4
-	guard.checkedAt, guard.isShort = now, usage.liveSize > maxLiveSize || usage.totalSize > usage.limit+usage.limit/64
+	guard.checkedAt, guard.isShort = now, usage.liveSize > maxLiveSize || usage.exceedsLimit()
 	if usage.collectionCount == guard.collectionCount {
 		return
 	}

@@ -36,21 +36,31 @@ var errHandshakeRefused = errors.New("the node has no processor time for a TLS h
 // progress come first. Each kind of work has its own queue, so a flood of one kind leaves the others their turns.
 type pacers struct {
 	handshakes, anonymousRequests, tokenRequests, input *admission.Pacer[ClientAddress]
-	// events refuses nothing, and serves its clients strictly in turn.
-	events *admission.Pacer[ClientAddress]
+	// The others refuse nothing, and serve their clients strictly in turn. firstStreams admits the first HTTP/2 stream of
+	// each input from a socket, so that a reader waits for no burst, and furtherFrames admits the rest.
+	events, firstStreams, furtherFrames *admission.Pacer[ClientAddress]
 }
 
-func newPacers(yield func()) *pacers {
+// newPacers calls reclaimMemory before each round of streams.
+func newPacers(yield, reclaimMemory func(), memoryLimit int64) *pacers {
 	processorCount := runtime.GOMAXPROCS(0)
 	newPacer := func(quantum int) *admission.Pacer[ClientAddress] {
 		return admission.NewPacer[ClientAddress](admission.PacerConfig{
 			Yield: yield, Quantum: quantum, MaxWait: maxBurstWait, OverloadWait: maxOverloadWait, MaxRefusals: refusalQuantum * processorCount,
 		})
 	}
+	frameConfig := admission.PacerConfig{
+		Quantum: min(requestQuantum*processorCount, GetRequestMemorySize(memoryLimit)/streamRoundDivisor/(2*maxStreamSize)), OverloadWait: math.MaxInt64,
+		Yield: func() {
+			yield()
+			reclaimMemory()
+		},
+	}
 	return &pacers{
 		handshakes:        newPacer(countShares(processorCount, processorsPerHandshake)),
 		anonymousRequests: newPacer(requestQuantum * processorCount), tokenRequests: newPacer(requestQuantum * processorCount), input: newPacer(processorCount),
-		events: admission.NewPacer[ClientAddress](admission.PacerConfig{Yield: yield, Quantum: eventQuantum * processorCount, OverloadWait: math.MaxInt64}),
+		events:       admission.NewPacer[ClientAddress](admission.PacerConfig{Yield: yield, Quantum: eventQuantum * processorCount, OverloadWait: math.MaxInt64}),
+		firstStreams: admission.NewPacer[ClientAddress](frameConfig), furtherFrames: admission.NewPacer[ClientAddress](frameConfig),
 	}
 }
 

@@ -1,5 +1,7 @@
 package listener
 
+import "time"
+
 // After maxEventWrites, a stream goes behind the others in its queue.
 const maxEventWrites = 4
 
@@ -42,6 +44,7 @@ func (s *polledStream) sendEvents() {
 
 // finishEventWrite waits for a slow client.
 func (s *polledStream) finishEventWrite(isOpen bool) {
+	s.connection.table.evictForMemory(time.Now())
 	s.socket.setNonblocking(false)
 	isSent := s.sendUnsentBytes()
 	if s.socket.setNonblocking(true); isSent && isOpen {

@@ -110,8 +110,12 @@ func (socket *rawSocket) Write(buffer []byte) (int, error) { return socket.write
 
 // writeWithMoreToFollow is Write, but the kernel may hold buffer back until the next Write.
 func writeWithMoreToFollow(socket net.Conn, buffer []byte) (int, error) {
+	return writeWithFlags(socket, buffer, unix.MSG_MORE)
+}
+
+func writeWithFlags(socket net.Conn, buffer []byte, flags uintptr) (int, error) {
 	if wrapped, isWrapped := socket.(*rawSocket); isWrapped {
-		return wrapped.writeWithFlags(buffer, unix.MSG_MORE)
+		return wrapped.writeWithFlags(buffer, flags)
 	}
 	return socket.Write(buffer)
 }
@@ -154,13 +158,6 @@ func getInputAge(socket net.Conn) time.Duration {
 func isReset(socket net.Conn) bool { return getTCPInfo(socket).State == unix.BPF_TCP_CLOSE }
 
 // getTCPInfo returns the zero value after an error.
-func getTCPInfo(socket net.Conn) (information unix.TCPInfo) {
-	if wrapped, isWrapped := socket.(*rawSocket); isWrapped {
-		_ = wrapped.useDescriptor(func(descriptor uintptr) {
-			size := uint32(unsafe.Sizeof(information))
-			_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
-				uintptr(unsafe.Pointer(&information)), uintptr(unsafe.Pointer(&size)), 0)
-		})
-	}
-	return information
+func getTCPInfo(socket net.Conn) unix.TCPInfo {
+	return readSocketOption[unix.TCPInfo](socket, unix.IPPROTO_TCP, unix.TCP_INFO)
 }

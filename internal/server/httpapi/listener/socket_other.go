@@ -23,6 +23,16 @@ func getInputAge(net.Conn) time.Duration { return 0 }
 
 func writeWithMoreToFollow(socket net.Conn, buffer []byte) (int, error) { return socket.Write(buffer) }
 
+func writeAsSeparatePacket(socket net.Conn, buffer []byte) (int, error) { return socket.Write(buffer) }
+
+// getSocketUsage returns zero, so the socketBudget has no effect, and needs none of the next functions.
+func getSocketUsage(net.Conn) socketUsage { return socketUsage{} }
+
+func setWriteThrottle(net.Conn, bool)   {}
+func setSmallSendBuffer(net.Conn, bool) {}
+func discardOnClose(net.Conn)           {}
+func shutDownSocket(net.Conn)           {}
+
 func isReset(net.Conn) bool { return false }
 
 func refuseQueuedConnection(syscall.RawConn, []byte) (ClientAddress, bool) {

@@ -139,8 +139,12 @@ func (poller *socketPoller) appendIdleStreams(ready []*polledStream, events []un
 		if event.Events != unix.EPOLLIN {
 			stream.socket.(*rawSocket).hasHangup.Store(true)
 		}
-		if stream.recordEvent() {
+		isIdle := stream.recordEvent()
+		if isIdle {
 			ready = append(ready, stream)
+		}
+		if event.Events == unix.EPOLLIN && (!isIdle || stream.connection.eventStreamCount.Load() > 0) {
+			stream.connection.chargeUnreadInput()
 		}
 	}
 	return ready

@@ -1,0 +1,180 @@
+package listener
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// These divide the memory limit. From the first share on, all writes are throttled. Above the second, connections are evicted.
+	// The third is the least that is charged between two measurements.
+	throttleDivisor, evictionDivisor, measurementDivisor = 8, 4, 32
+	// A throttled socket accepts throttledWriteSize bytes, and the next only once it has sent those.
+	throttledWriteSize = 4 << 10
+	// socketAllowance is what a throttled socket holds at most, if its client does not read. That causes no eviction.
+	socketAllowance = 2 * throttledWriteSize
+	// writeOverheadSize is the kernel's memory for a packet, besides its data.
+	writeOverheadSize = 1 << 10
+	// receiveBufferSize is Linux's default.
+	receiveBufferSize = 128 << 10
+	// maxTurnoverDuration spares the sockets whose bytes are only in flight.
+	maxTurnoverDuration = 500 * time.Millisecond
+)
+
+// socketBudget limits the kernel's memory for the sockets of a table. The kernel reports no release, so connections charge
+// what they may have added, and a measurement then replaces those charges. See journal/bug-unsent-bytes-outside-memory-limit.md.
+type socketBudget struct {
+	memoryLimit int64
+	// credit is what may be charged before the next measurement.
+	credit                   atomic.Int64
+	isThrottled, isScheduled atomic.Bool
+	// mutex is held during a measurement.
+	mutex sync.Mutex
+}
+
+// socketAccount is the part of a Connection that belongs to the socketBudget.
+type socketAccount struct {
+	// size is the last measurement, and the charges since.
+	size atomic.Int64
+	// isLingering means that the connection is closed, except that the kernel still sends its last response.
+	isLingering atomic.Bool
+	// isThrottled and hasSmallBuffer are the options of the socket.
+	isThrottled, hasSmallBuffer atomic.Bool
+	// turnoverAt is when the socket had last sent as much as it holds, and sentSize is that of the connection at that time.
+	// The budget's mutex guards both.
+	turnoverAt time.Time
+	sentSize   int64
+}
+
+// socketUsage is the kernel's memory for one socket, in bytes.
+type socketUsage struct{ sendSize, receiveSize int64 }
+
+// heldSocket is a connection that holds more than socketAllowance.
+type heldSocket struct {
+	socketUsage
+	connection *Connection
+}
+
+// chargeSocket must not be called with the table's mutex.
+func (connection *Connection) chargeSocket(size int64) {
+	connection.account.size.Add(size)
+	if budget := &connection.table.sockets; budget.credit.Add(-size) < 0 {
+		budget.mutex.Lock()
+		defer budget.mutex.Unlock()
+		if budget.credit.Load() < 0 {
+			connection.table.measureSockets(time.Now())
+		}
+	}
+}
+
+// chargeUnreadInput records that the socket may have input that nobody reads for a while.
+func (connection *Connection) chargeUnreadInput() {
+	// A charge of zero could miss a measurement that has just started.
+	connection.chargeSocket(max(receiveBufferSize-connection.account.size.Load(), 1))
+	connection.table.scheduleMeasurement()
+}
+
+// updateThrottle reports whether the next write is throttled. Event streams also limit their bytes in flight, because
+// one change makes thousands of them write at once, which on a full link would end in evictions.
+func (connection *Connection) updateThrottle() bool {
+	account, isThrottled := &connection.account, connection.table.sockets.isThrottled.Load()
+	if account.isThrottled.Swap(isThrottled) != isThrottled {
+		setWriteThrottle(connection.Conn, isThrottled)
+	}
+	isSmall := isThrottled && connection.eventStreamCount.Load() > 0 && connection.requestCount.Load() == 0
+	if account.hasSmallBuffer.Swap(isSmall) != isSmall {
+		setSmallSendBuffer(connection.Conn, isSmall)
+	}
+	return isThrottled
+}
+
+// hasUnsentResponse reports whether a closed socket would keep more than socketAllowance, outside the budget. A process that stops ignores that.
+func (connection *Connection) hasUnsentResponse() bool {
+	return connection.account.size.Load() > socketAllowance && !connection.IsDraining() && getSocketUsage(connection.Conn).sendSize > socketAllowance
+}
+
+func (table *ConnectionTable) scheduleMeasurement() {
+	budget := &table.sockets
+	if budget.isScheduled.Load() || budget.isScheduled.Swap(true) {
+		return
+	}
+	time.AfterFunc(stallCheckInterval, func() {
+		budget.mutex.Lock()
+		defer budget.mutex.Unlock()
+		budget.isScheduled.Store(false)
+		table.measureSockets(time.Now())
+	})
+}
+
+// measureSockets needs the budget's mutex. It repeats itself while a socket holds more than socketAllowance.
+func (table *ConnectionTable) measureSockets(now time.Time) {
+	budget := &table.sockets
+	previousCredit := budget.credit.Load()
+	var totalSize int64
+	var held []heldSocket
+	for _, connection := range table.listChargedConnections() {
+		usage := connection.measureSocket(now)
+		totalSize += usage.sendSize + usage.receiveSize
+		if connection.account.isLingering.Load() && !connection.hasUnsentResponse() {
+			_ = connection.closeSocket()
+		} else if usage.sendSize+usage.receiveSize > socketAllowance {
+			held = append(held, heldSocket{usage, connection})
+		}
+	}
+	totalSize -= table.evictHeldSockets(held, totalSize-budget.memoryLimit/evictionDivisor, now)
+	throttleSize := budget.memoryLimit / throttleDivisor
+	budget.isThrottled.Store(totalSize >= throttleSize)
+	// The charges during this measurement remain.
+	budget.credit.Add(max(throttleSize-totalSize, budget.memoryLimit/measurementDivisor) - previousCredit)
+	if len(held) > 0 {
+		table.scheduleMeasurement()
+	}
+}
+
+func (table *ConnectionTable) listChargedConnections() (charged []*Connection) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for _, connection := range table.connections {
+		if connection.account.size.Load() > 0 {
+			charged = append(charged, connection)
+		}
+	}
+	return charged
+}
+
+func (connection *Connection) measureSocket(now time.Time) socketUsage {
+	account := &connection.account
+	chargedSize, sentSize := account.size.Load(), connection.sentSize.Load()
+	usage := getSocketUsage(connection.Conn)
+	size := usage.sendSize + usage.receiveSize
+	if account.size.Add(size - chargedSize); size <= socketAllowance {
+		account.turnoverAt = time.Time{}
+	} else if account.turnoverAt.IsZero() || sentSize-account.sentSize >= size {
+		account.turnoverAt, account.sentSize = now, sentSize
+	}
+	return usage
+}
+
+// evictHeldSockets frees up to excessSize, the oldest bytes first, and returns the size that it has freed.
+func (table *ConnectionTable) evictHeldSockets(held []heldSocket, excessSize int64, now time.Time) (freedSize int64) {
+	if excessSize <= 0 {
+		return 0
+	}
+	slices.SortFunc(held, func(a, b heldSocket) int {
+		return cmp.Or(a.connection.account.turnoverAt.Compare(b.connection.account.turnoverAt), cmp.Compare(b.receiveSize, a.receiveSize))
+	})
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for _, socket := range held {
+		// No throttle limits the input, so a flood of it cannot wait for maxTurnoverDuration.
+		isFlood := socket.receiveSize > socketAllowance && !socket.connection.hasUploaded.Load()
+		if freedSize < excessSize && (isFlood || now.Sub(socket.connection.account.turnoverAt) >= maxTurnoverDuration) {
+			table.evict(socket.connection)
+			freedSize += socket.sendSize + socket.receiveSize
+		}
+	}
+	return freedSize
+}
