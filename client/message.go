@@ -21,14 +21,20 @@ const (
 	maxRetryAfter = 10 * time.Second
 )
 
-func newRequestID() string { return strconv.FormatUint(rand.Uint64(), 32) }
+func (request *request) newID() string {
+	id := strconv.FormatUint(rand.Uint64(), 32)
+	if request.writeID != "" && (request.ifMatch != nil || request.ifNoneMatch != nil) {
+		return publicapi.ConditionalRequestIDPrefix + id
+	}
+	return id
+}
 
 func (endpoint *endpoint) encodeRequest(attempt *reply, httpRequest *fasthttp.Request) {
 	request, kind, header := attempt.request, attempt.kind, &httpRequest.Header
 	header.SetMethod(request.method)
 	header.SetHost(endpoint.base.Host)
 	header.SetRequestURI(endpoint.base.EscapedPath() + request.target)
-	header.Set(publicapi.RequestIDHeader, cmp.Or(attempt.uploadID, newRequestID()))
+	header.Set(publicapi.RequestIDHeader, cmp.Or(attempt.uploadID, request.newID()))
 	clusterID := cmp.Or(request.clusterID, endpoint.client.cluster.getID())
 	if clusterID != "" {
 		header.Set(publicapi.ClusterIDHeader, clusterID)

@@ -33,7 +33,7 @@ func (call *call) probeUpload(attempt *reply, endpoint *endpoint) {
 func (reply *reply) enableAbort() {
 	if len(reply.request.body) >= hedging.MinUploadSize {
 		reply.upload, reply.abortUpload = context.WithCancel(context.Background())
-		reply.uploadID = newRequestID()
+		reply.uploadID = reply.request.newID()
 	}
 }
 

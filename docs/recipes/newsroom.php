@@ -36,7 +36,8 @@ function createWriteId(): string
 /** Returns null unless a node has completely answered this request. Sets $retryAfter in seconds. */
 function sendAttempt(string $url, string $clusterId, array $headers, ?string $value, ?int &$retryAfter = null): ?object
 {
-    [$requestId, $received] = [bin2hex(random_bytes(8)), []];
+    // With this prefix, a node refuses a write from which a proxy has removed the condition.
+    [$requestId, $received] = ['conditional-' . bin2hex(random_bytes(8)), []];
     $handle = curl_init($url);
     curl_setopt_array($handle, [
         CURLOPT_HTTPHEADER => [...$headers, "Shiftkv-Cluster-Id: $clusterId", "Shiftkv-Request-Id: $requestId"],

@@ -38,7 +38,8 @@ send_attempt() {
 	local request_id fields received_id size received_size
 	local format='%header{shiftkv-cluster-id}|%header{shiftkv-request-id}|%header{shiftkv-size}|%{size_download}'
 	format+='|%{http_code}|%header{shiftkv-problem}|%header{etag}|%header{retry-after}'
-	request_id=$(openssl rand -hex 8)
+	# With this prefix, a node refuses a write from which a proxy has removed the condition.
+	request_id=conditional-$(openssl rand -hex 8)
 	fields=$(curl --silent --show-error --globoff --max-time 3 --output "$work_directory/response" --write-out "$format" \
 		-H "Shiftkv-Cluster-Id: $2" -H "Shiftkv-Request-Id: $request_id" "${@:3}" "$1") || fields=
 	IFS='|' read -r node_cluster_id received_id size received_size status problem etag retry_after <<<"$fields"

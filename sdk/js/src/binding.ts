@@ -4,8 +4,10 @@ import type { Reply } from "./reply.js";
 const CLUSTER_ID_HEADER = "Shiftkv-Cluster-Id";
 const REQUEST_ID_HEADER = "Shiftkv-Request-Id";
 
-export function createRequestId(): string {
-  return Array.from(crypto.getRandomValues(new Uint32Array(2)), (word) => word.toString(36)).join("-");
+/** The ID announces a precondition in `headers`, so that a node refuses a write from which a proxy has removed it. */
+export function createRequestId(headers: Record<string, string>): string {
+  const words = Array.from(crypto.getRandomValues(new Uint32Array(2)), (word) => word.toString(36));
+  return (headers["If-Match"] || headers["If-None-Match"] ? "conditional-" : "") + words.join("-");
 }
 
 export function parseClusterId(text: unknown): string {

@@ -96,7 +96,7 @@ export class Call {
       }
       this.policy?.reviewDownloads(this.downloads, this.deadline, now);
       for (let plan; (plan = this.policy?.startAttempt(now));) {
-        plan.requestId = createRequestId();
+        plan.requestId = createRequestId(this.request.headers);
         this.startAttempt(new Attempt(plan, this.request));
       }
       this.reviewUploads(now);

@@ -150,12 +150,13 @@ export class Transport {
 
   /** Like `sendRequest`, but accepts any cluster. */
   async fetchReply(
-    { node, kind, requestId = createRequestId() }: Pick<PlannedAttempt, "node" | "kind" | "requestId">,
+    { node, kind, requestId: plannedId }: Pick<PlannedAttempt, "node" | "kind" | "requestId">,
     request: Request,
     controller: AbortController,
     onProgress: ProgressListener,
   ): Promise<Reply> {
     const { fetch = globalThis.fetch, token } = this.#config;
+    const requestId = plannedId ?? createRequestId(request.headers);
     const abortRequest = () => controller.abort();
     this.closeListeners.add(abortRequest);
     try {

@@ -136,6 +136,17 @@ class OutcomeChecks:
         self.run_job("1", url=self.start_proxy(lose_first_response))
         self.assertEqual((self.get_payloads(), len(write_ids)), ({"a": "1"}, 2))
 
+    def test_job_fails_behind_a_proxy_that_removes_conditions(self) -> None:
+        def remove_condition(exchange: Exchange) -> Response:
+            exchange.headers = {name: text for name, text in exchange.headers.items() if name[:3].lower() != "if-"}
+            return exchange.forward_request()
+
+        self.run_job("1")
+        url = self.start_proxy(remove_condition)
+        for article in ("a", "b"):
+            self.assertIn("a proxy must forward", self.run_job("2", article, url, is_error_expected=True))
+        self.assertEqual(self.get_payloads(), {"a": "1"})
+
     def test_create_only_token_repeats_a_job_and_fails_a_correction(self) -> None:
         for name, options in {
             "SHIFTKV_TOKEN": (f"--prefix=newsrooms/{self.newsroom}/manifests/", "--create-only"),

@@ -70,6 +70,9 @@ func (handler *Handler) checkWrite(request *listener.Request, pathSuffix, query 
 	if write.Condition, problem = parseCondition(request.Headers); problem != nil {
 		return write, token, problem
 	}
+	if requestID, _ := request.Headers.GetHeader(publicapi.RequestIDHeader); write.Condition.IsUnconditional() && bytes.HasPrefix(requestID, []byte(publicapi.ConditionalRequestIDPrefix)) {
+		return write, token, publicapi.ErrInvalidCondition.WithDetail("the request ID announces a precondition, but none has arrived: a proxy must forward If-Match and If-None-Match")
+	}
 	if token.IsCreateOnly {
 		if write.IsDelete || write.Condition.IfMatch.IsPresent {
 			return write, token, publicapi.ErrForbidden.WithDetail("the token is create-only, so it cannot delete or overwrite a key")

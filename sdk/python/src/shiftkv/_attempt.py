@@ -121,6 +121,9 @@ class Attempt:
             )
 
     def _send_request(self, connection: http.client.HTTPConnection, request: Request) -> None:
+        # A node then refuses a write from which a proxy has removed the precondition.
+        if "If-Match" in request.headers or "If-None-Match" in request.headers:
+            self._request_id = "conditional-" + self._request_id
         headers = {**request.headers, "Shiftkv-Cluster-Id": self.cluster_id, "Shiftkv-Request-Id": self._request_id}
         body: bytes | Iterator[bytes] | None = request.body
         if request.body is not None:
