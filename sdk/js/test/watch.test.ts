@@ -1,9 +1,13 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { MAX_VALUE_SIZE, type ClientConfig, type Watch } from "@jorvik-press/shiftkv";
+import { Client, MAX_VALUE_SIZE, type ClientConfig, type Watch } from "@jorvik-press/shiftkv";
 import {
+  CLUSTER_ID,
   createFakeNetwork,
   createProblemResponse,
   listEndpoints,
@@ -389,3 +393,20 @@ for (const trace of traces.trim().split("\n\n").slice(1)) {
   const [name, ...steps] = trace.split("\n");
   test(`trace: ${name}`, (t) => runWatchTrace(t, steps));
 }
+
+test("a stream uses the connection of its probe, so that no handshake shortens its proofs", async (t) => {
+  const ports: (number | undefined)[] = [];
+  const server = createServer(({ url, socket }, response) => {
+    const { pathname, searchParams } = new URL(url!, "http://node");
+    response.setHeader("Shiftkv-Request-Id", searchParams.get("request_id")!);
+    response.setHeader("Shiftkv-Cluster-Id", CLUSTER_ID);
+    ports.push(socket.remotePort);
+    pathname === "/livez" ? response.end("ok") : server.emit("watch");
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const client = new Client({ endpoints: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`] });
+  t.after(() => (client.close(), server.close(), server.closeAllConnections()));
+  client.watch(["a"]);
+  await once(server, "watch");
+  assert.deepEqual(ports, [ports[0], ports[0]]);
+});

@@ -92,6 +92,9 @@ export class Stream {
     if (probe.error?.code === "network-error" || probe.retryAfterMs > 0) {
       return probe;
     }
+    // Node.js frees that connection only in an immediate callback, and would open another until then.
+    const { setImmediate } = globalThis as { setImmediate?: (callback: () => void) => unknown };
+    await new Promise<void>((resolve) => (setImmediate ? setImmediate(resolve) : resolve()));
     this.sentAt = this.clock.getTime();
     const reply = await sendRequest({ ...createReadRequest(target), headers: { Accept: EVENT_STREAM_TYPE } });
     if (!reply.stream) {
