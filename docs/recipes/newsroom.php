@@ -6,6 +6,8 @@ declare(strict_types=1);
 
 const MAX_ATTEMPT_COUNT = 12;
 const MAX_CONFLICT_COUNT = 20;
+const LARGE_TRANSFER_SIZE = 8192;
+const MAX_TIMEOUT_SECONDS = 24;
 const NAME_PATTERN = '/^[A-Za-z0-9._-]+$/D';
 
 function checkEndpoints(array $urls): array
@@ -36,13 +38,15 @@ function createWriteId(): string
 /** Returns null unless a node has completely answered this request. Sets $retryAfter in seconds. */
 function sendAttempt(string $url, string $clusterId, array $headers, ?string $value, ?int &$retryAfter = null): ?object
 {
+    static $timeoutSeconds = 3;
     // With this prefix, a node refuses a write from which a proxy has removed the condition.
     [$requestId, $received] = ['conditional-' . bin2hex(random_bytes(8)), []];
     $handle = curl_init($url);
     curl_setopt_array($handle, [
         CURLOPT_HTTPHEADER => [...$headers, "Shiftkv-Cluster-Id: $clusterId", "Shiftkv-Request-Id: $requestId"],
         CURLOPT_RETURNTRANSFER => true,
-        CURLOPT_TIMEOUT => 3,
+        CURLOPT_CONNECTTIMEOUT => 3,
+        CURLOPT_TIMEOUT => $timeoutSeconds,
         CURLOPT_HEADERFUNCTION => function ($handle, string $line) use (&$received): int {
             [$name, $text] = explode(':', $line, 2) + ['', ''];
             $received[strtolower($name)] = trim($text);
@@ -52,6 +56,11 @@ function sendAttempt(string $url, string $clusterId, array $headers, ?string $va
     $body = curl_exec($handle);
     if ($body === false) {
         error_log("$url: " . curl_error($handle));
+    }
+    // A transfer that was too slow doubles the timeout for the rest of the job.
+    $transferSize = curl_getinfo($handle, CURLINFO_SIZE_DOWNLOAD) + curl_getinfo($handle, CURLINFO_SIZE_UPLOAD);
+    if (curl_errno($handle) === CURLE_OPERATION_TIMEDOUT && $transferSize >= LARGE_TRANSFER_SIZE) {
+        $timeoutSeconds = min(2 * $timeoutSeconds, MAX_TIMEOUT_SECONDS);
     }
     $retryAfter = (int) ($received['retry-after'] ?? 0);
     [$status, $nodeClusterId] = [curl_getinfo($handle, CURLINFO_RESPONSE_CODE), $received['shiftkv-cluster-id'] ?? ''];

@@ -4,6 +4,8 @@ set -euo pipefail
 shopt -s inherit_errexit
 
 readonly MAX_ATTEMPT_COUNT=12 MAX_CONFLICT_COUNT=20
+readonly CURL_TIMEOUT_CODE=28 LARGE_TRANSFER_SIZE=8192 MAX_TIMEOUT_SECONDS=24
+timeout_seconds=3
 # A sequence of the tokens of RFC 8259. jq checks their order, but also parses tokens that readers reject, such as NaN and 01.
 readonly JSON_PATTERN='(?x) \A (?: [\x20\t\n\r\[\]{}:,]
 	| (?: true | false | null | -? (?: 0 | [1-9][0-9]*) (?: \. [0-9]+)? (?: [eE] [+-]? [0-9]+)?) (?! [\w.+-])
@@ -35,16 +37,20 @@ set_endpoints() {
 # Usage: send_attempt URL CLUSTER_ID CURL_OPTION... Fails unless a node has completely answered this request.
 # Sets status, problem, etag, retry_after and node_cluster_id, and stores the body in $work_directory/response.
 send_attempt() {
-	local request_id fields received_id size received_size
-	local format='%header{shiftkv-cluster-id}|%header{shiftkv-request-id}|%header{shiftkv-size}|%{size_download}'
-	format+='|%{http_code}|%header{shiftkv-problem}|%header{etag}|%header{retry-after}'
+	local request_id fields received_id size received_size sent_size exit_code
+	# curl's numbers come first, so that no header can reach an arithmetic expression.
+	local format='%{exitcode}|%{size_upload}|%{size_download}|%{http_code}|%header{shiftkv-cluster-id}'
+	format+='|%header{shiftkv-request-id}|%header{shiftkv-size}|%header{shiftkv-problem}|%header{etag}|%header{retry-after}'
 	# With this prefix, a node refuses a write from which a proxy has removed the condition.
 	request_id=conditional-$(openssl rand -hex 8)
-	fields=$(curl --silent --show-error --globoff --max-time 3 --output "$work_directory/response" --write-out "$format" \
-		-H "Shiftkv-Cluster-Id: $2" -H "Shiftkv-Request-Id: $request_id" "${@:3}" "$1") || fields=
-	IFS='|' read -r node_cluster_id received_id size received_size status problem etag retry_after <<<"$fields"
+	fields=$(curl --silent --show-error --globoff --connect-timeout 3 --max-time "$timeout_seconds" --write-out "$format" \
+		--output "$work_directory/response" -H "Shiftkv-Cluster-Id: $2" -H "Shiftkv-Request-Id: $request_id" "${@:3}" "$1") || true
+	IFS='|' read -r exit_code sent_size received_size status node_cluster_id received_id size problem etag retry_after <<<"$fields"
+	# A transfer that was too slow doubles the timeout for the rest of the job.
+	((exit_code != CURL_TIMEOUT_CODE || received_size + sent_size < LARGE_TRANSFER_SIZE || timeout_seconds >= MAX_TIMEOUT_SECONDS)) ||
+		timeout_seconds=$((2 * timeout_seconds))
 	problem=${problem#urn:shiftkv:problem:} etag=${etag#W/}
-	[[ $received_id == "$request_id" && $size == "$received_size" && ($node_cluster_id == "$2" || $status == 421) ]]
+	[[ $exit_code == 0 && $received_id == "$request_id" && $size == "$received_size" && ($node_cluster_id == "$2" || $status == 421) ]]
 }
 
 # Usage: adopt_successor URL NODE_CLUSTER_ID. Changes cluster_id if the node's endpoint list is that of a successor.

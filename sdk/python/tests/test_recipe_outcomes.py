@@ -6,6 +6,7 @@ import re
 import subprocess
 import sys
 import tempfile
+import time
 import unittest
 from collections.abc import Callable
 from pathlib import Path
@@ -146,6 +147,20 @@ class OutcomeChecks:
         for article in ("a", "b"):
             self.assertIn("a proxy must forward", self.run_job("2", article, url, is_error_expected=True))
         self.assertEqual(self.get_payloads(), {"a": "1"})
+
+    def test_large_index_is_updated_if_its_upload_takes_4_seconds(self) -> None:
+        def delay_large_request(exchange: Exchange) -> Response:
+            response = exchange.forward_request()
+            time.sleep(4 if len(exchange.body) > len(index) else 0)
+            return response
+
+        key, index = (
+            f"newsrooms/{self.newsroom}/index",
+            json.dumps({"articles": ["x" * 200_000]}, separators=(",", ":")),
+        )
+        self.client.put(key, index)
+        self.run_job("1", url=self.start_proxy(delay_large_request))
+        self.assertEqual(json.loads(self.client.get(key).value)["articles"][1:], ["a"])
 
     def test_create_only_token_repeats_a_job_and_fails_a_correction(self) -> None:
         for name, options in {
