@@ -53,8 +53,13 @@ func (feed *Feed) newPart(cursor wire.FeedCursor) *feedPart {
 // run ends with the feed or at a final error. The part of a new cursor ends after one response.
 func (part *feedPart) run() {
 	for {
-		startedAt := time.Now()
-		result := part.requestChanges()
+		var result feedResult
+		var startedAt time.Time
+		result.err = part.client.runDownload(part.lifetime, part.options.Timeout, func(ctx context.Context, checkDownload func() error) error {
+			startedAt = time.Now()
+			result = part.requestChanges(ctx, checkDownload)
+			return result.err
+		})
 		duration := time.Since(startedAt)
 		if !part.sendResult(result) || result.err != nil && !errors.Is(result.err, ErrUnavailable) {
 			return
@@ -92,9 +97,7 @@ func (part *feedPart) sendResult(result feedResult) bool {
 	}
 }
 
-func (part *feedPart) requestChanges() (result feedResult) {
-	ctx, cancel := context.WithTimeout(part.lifetime, part.options.Timeout)
-	defer cancel()
+func (part *feedPart) requestChanges(ctx context.Context, checkDownload func() error) (result feedResult) {
 	document := publicapi.ChangesRequest{
 		PrefixBase64: []byte(part.options.Prefix), SkipsCurrentKeys: part.options.SkipCurrentKeys, IncludesOverwritten: part.options.IncludeOverwritten,
 	}
@@ -103,7 +106,7 @@ func (part *feedPart) requestChanges() (result feedResult) {
 	}
 	startedAt := time.Now()
 	err := part.client.sendBulk(ctx, bulkRequest{
-		hedgeDelay: bulkHedgeDelay,
+		hedgeDelay: bulkHedgeDelay, checkDownload: checkDownload,
 		buildAttempt: func(*reply) (*request, error) {
 			if time.Since(startedAt) > 2*scanPageDuration {
 				part.responseSize = minFeedResponseSize
@@ -117,6 +120,9 @@ func (part *feedPart) requestChanges() (result feedResult) {
 			return isValid
 		},
 	})
+	if errors.Is(err, errWindowReduced) {
+		part.responseSize = minFeedResponseSize
+	}
 	if err != nil {
 		return feedResult{err: err}
 	}

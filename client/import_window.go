@@ -18,7 +18,7 @@ const (
 )
 
 // importWindow limits the bytes of a client's import requests in progress. They share its link, and each must
-// arrive within a node's transfer timeout. Another one does the same for the responses to scans.
+// arrive within a node's transfer timeout. Another one does the same for the responses to scans and feeds.
 type importWindow struct {
 	mutex sync.Mutex
 	// limit is zero until an upload has been too slow. reductionCount counts its reductions.

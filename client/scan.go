@@ -84,25 +84,43 @@ func (client *Client) Scan(ctx context.Context, scan ScanRequest) (ScanPage, err
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = time.Until(deadline)
 	}
-	for timeout = cmp.Or(scan.RequestTimeout, timeout); ; {
-		// The shortest page can have the largest value.
+	var page ScanPage
+	err := client.runDownload(ctx, cmp.Or(scan.RequestTimeout, timeout), func(ctx context.Context, checkDownload func() error) (err error) {
+		if page, err = client.requestScanPage(ctx, scan, checkDownload); errors.Is(err, errWindowReduced) {
+			client.scanLimit.Store(1)
+		}
+		return err
+	})
+	return page, err
+}
+
+// runDownload runs download once scanWindow has room, and again after each reduction of that window. download must
+// use checkDownload in its bulkRequest. The waits for the window do not count against timeout.
+func (client *Client) runDownload(ctx context.Context, timeout time.Duration, download func(ctx context.Context, checkDownload func() error) error) error {
+	for {
+		// The shortest response can have the largest value.
 		share, err := client.scanWindow.acquireMeasuredShare(ctx, func(int) (int, int) { return 1, MaxValueSize })
 		if err != nil {
-			return ScanPage{}, fmt.Errorf("%w while other scans used the link: %w", ErrUnavailable, err)
+			return fmt.Errorf("%w while other downloads used the link: %w", ErrUnavailable, err)
 		}
 		startedAt := time.Now()
-		page, err := client.scanWithShare(ctx, scan, share, timeout)
+		bounded, cancel := context.WithTimeout(ctx, timeout)
+		err = download(bounded, func() error {
+			if time.Since(startedAt) < slowUploadDuration || !client.scanWindow.reduceLimit(share) {
+				return nil
+			}
+			return errWindowReduced
+		})
+		cancel()
 		client.scanWindow.releaseShare(share, err == nil && time.Since(startedAt) < slowUploadDuration/2)
 		if !errors.Is(err, errWindowReduced) {
-			return page, err
+			return err
 		}
 		timeout -= time.Since(startedAt)
 	}
 }
 
-func (client *Client) scanWithShare(ctx context.Context, scan ScanRequest, share importShare, timeout time.Duration) (ScanPage, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+func (client *Client) requestScanPage(ctx context.Context, scan ScanRequest, checkDownload func() error) (ScanPage, error) {
 	query := url.Values{
 		"shard": {strconv.Itoa(scan.Shard)}, "prefix": {scan.Prefix}, "start": {scan.Start}, "values": {strconv.FormatBool(scan.IncludeValues)},
 		"restore": {strconv.FormatBool(scan.IsForRestore)},
@@ -125,13 +143,7 @@ func (client *Client) scanWithShare(ctx context.Context, scan ScanRequest, share
 			}
 			return err == nil
 		},
-		checkDownload: func() error {
-			if time.Since(startedAt) < slowUploadDuration || !client.scanWindow.reduceLimit(share) {
-				return nil
-			}
-			client.scanLimit.Store(1)
-			return errWindowReduced
-		},
+		checkDownload: checkDownload,
 	})
 	if len(page.Entries) > 0 && page.NextStart != "" {
 		entryCount := int64(len(page.Entries)) * int64(scanPageDuration) / int64(max(time.Since(startedAt), time.Millisecond))

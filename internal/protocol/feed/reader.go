@@ -25,8 +25,9 @@ const (
 	requestTimeout = 6 * time.Second
 	// minShardSize is the least share of a shard in api.ChangesRequest.MaxSize.
 	minShardSize = 4 << 10
-	// maxExcessSize bounds the changes of one request that each exceed the whole share of their shard.
-	maxExcessSize = 2 * wire.MaxValueSize
+	// maxExcessSize bounds the changes of one request that each exceed the whole share of their shard. A request
+	// for a small response gets less, but always room for the largest change, so that a slow link can carry it.
+	maxExcessSize, maxChangeSize = 2 * wire.MaxValueSize, changeOverhead + wire.MaxKeySize + wire.MaxValueSize
 	// changeOverhead is the size by which a change counts without its key and value.
 	changeOverhead = 128
 )
@@ -48,7 +49,7 @@ func (r *Reader) ReadChanges(request api.ChangesRequest, done func([]api.ShardCh
 	count := len(request.Cursors)
 	shared := &requestContext{
 		services: r.services, ChangesRequest: request, deadline: r.endpoint.Clock.Now() + requestTimeout - request.Origin.Age,
-		shardSize: max(request.MaxSize/max(1, count), minShardSize), excessSize: maxExcessSize,
+		shardSize: max(request.MaxSize/max(1, count), minShardSize), excessSize: min(maxExcessSize, maxChangeSize+request.MaxSize),
 	}
 	results := make([]api.ShardChanges, count)
 	// A random order keeps the shards that are down from always exhausting the time of the same others.
