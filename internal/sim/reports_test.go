@@ -129,20 +129,23 @@ func TestReportNamesTheNodesWhoseStreamsReachNoOtherZone(t *testing.T) {
 	}
 }
 
+// Each letter of sets is one node, and streams connect only equal letters. Node 0 collects the reports.
 func TestBlockOfStreamsBetweenTheHalvesOfOneZoneIsReported(t *testing.T) {
-	config := newConfig()
-	config.NodeCount = 6
-	f := startFixture(t, config)
-	dropMessages(f, func(sent message, ping *wire.PingRequest) bool {
-		return len(ping.Padding) > 0 && sent.from/3 != sent.to/3
-	})
-	nodes, err := runCall(f, 0, api.Operations.CollectNodeReports)
-	f.require(err == nil && !slices.ContainsFunc(nodes, func(node api.ReportedNode) bool { return node.Report == nil }), "got %+v and error %v", nodes, err)
-	var violation error
-	if !slices.ContainsFunc(nodes, func(node api.ReportedNode) bool { return node.Report.AreStreamsBlocked }) {
-		violation = errors.New("no node reports blocked streams")
+	for sets, expected := range map[string][]wire.NodeID{
+		"aaabbb": {3, 4, 5}, "ababab": {1, 3, 5}, "aaaabb": {4, 5}, "aabbbb": {0}, "aabcde": {2, 3, 4, 5}, "abbbbb": {0}, "aaaaaa": nil,
+	} {
+		config := newConfig()
+		config.NodeCount = len(sets)
+		f := startFixture(t, config)
+		dropMessages(f, func(sent message, ping *wire.PingRequest) bool {
+			return len(ping.Padding) > 0 && sets[sent.from] != sets[sent.to]
+		})
+		nodes, err := runCall(f, 0, api.Operations.CollectNodeReports)
+		f.require(err == nil && len(nodes) == len(sets), "got %d nodes and error %v", len(nodes), err)
+		for _, node := range nodes {
+			f.require(node.Report != nil && node.Report.AreStreamsBlocked == slices.Contains(expected, node.ID), "%s: node %d has the report %+v", sets, node.ID, node.Report)
+		}
 	}
-	knownbug.ExpectFailure(t, "bug-nodes-join-without-tcp", violation)
 }
 
 func TestReportNamesTheNodeThatLosesFullDatagrams(t *testing.T) {
@@ -159,4 +162,25 @@ func TestReportNamesTheNodeThatLosesFullDatagrams(t *testing.T) {
 			f.require(isExpected, "isInbound=%t: node %d reported %+v", isInbound, node.ID, node.Report)
 		}
 	}
+}
+
+func TestBlockOfStreamsBetweenTheHalvesOfALargeZoneIsReportedPeriodically(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 40
+	f := startFixture(t, config)
+	dropMessages(f, func(sent message, ping *wire.PingRequest) bool {
+		return len(ping.Padding) > 0 && sent.from%2 != sent.to%2
+	})
+	f.RunFor(2 * time.Minute)
+	checkReports := func(collect func(api.Operations, func([]api.ReportedNode, error))) error {
+		nodes, err := runCall(f, 0, collect)
+		f.require(err == nil, "the collection returned %v", err)
+		if !slices.ContainsFunc(nodes, func(node api.ReportedNode) bool { return node.Report.AreStreamsBlocked }) {
+			return errors.New("no report has blocked streams")
+		}
+		return nil
+	}
+	knownbug.ExpectFailure(t, "bug-nodes-join-without-tcp", checkReports(api.Operations.CollectRecentNodeReports))
+	err := checkReports(api.Operations.CollectNodeReports)
+	f.require(err == nil, "with probes, %v", err)
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -17,6 +18,8 @@ const (
 	streamRoundTripCount = 8
 	// Full datagrams count as lost after minLostPingCount attempts, which span datagramRoundTripCount round trips.
 	minLostPingCount, datagramRoundTripCount = 5, 3
+	// A collector checks its paths to maxSampledPeerCount peers. Fewer than minDividedPeerCount faults are no division.
+	maxSampledPeerCount, minDividedPeerCount = 8, 2
 )
 
 // streamPing is answered once the peer has opened a stream to this node.
@@ -37,6 +40,11 @@ func getStreamCheckTimeout(distance time.Duration) time.Duration {
 
 // pathFaults is the result of checkPaths.
 type pathFaults struct{ areStreamsBlocked, areFullDatagramsLost bool }
+
+func (f pathFaults) addToReport(report *wire.NodeReport) {
+	report.AreStreamsBlocked = report.AreStreamsBlocked || f.areStreamsBlocked
+	report.AreFullDatagramsLost = report.AreFullDatagramsLost || f.areFullDatagramsLost
+}
 
 // CheckOwnStreams implements api.Operations.
 func (n *Node) CheckOwnStreams(done func(bool, error)) {
@@ -61,25 +69,69 @@ func (n *Node) reportPathsWithin(timeout time.Duration, report *wire.NodeReport,
 		filters = append(filters, func(peer wire.NodeID) bool { return roster.GetZone(peer) != zone })
 	}
 	rpc.RunParallel(len(filters), len(filters), func(index int, done func(error)) {
-		n.checkPaths(timeout, filters[index], func(faults pathFaults) {
-			report.AreStreamsBlocked = report.AreStreamsBlocked || faults.areStreamsBlocked
-			report.AreFullDatagramsLost = report.AreFullDatagramsLost || faults.areFullDatagramsLost
+		n.checkPaths(timeout, n.drawPeers(filters[index]), func(faults pathFaults) {
+			faults.addToReport(report)
 			done(nil)
 		})
 	}, func(error) { done() })
 }
 
-// checkPaths probes one random selected peer after another, until a stream has opened and a full datagram has passed in
-// each direction. Both follow the answer to a small ping, so a peer that is down or slow counts as no fault.
-// Distant peers prolong timeout.
-func (n *Node) checkPaths(timeout time.Duration, isSelected func(wire.NodeID) bool, done func(pathFaults)) {
-	var peers []wire.NodeID
+// checkSampledPaths checks the path to each of a sample of peers by itself.
+func (n *Node) checkSampledPaths(done func(map[wire.NodeID]pathFaults)) {
+	peers, results := n.drawPeers(func(wire.NodeID) bool { return true }), map[wire.NodeID]pathFaults{}
+	rpc.RunParallel(min(len(peers), maxSampledPeerCount), maxSampledPeerCount, func(index int, done func(error)) {
+		n.checkPaths(minStreamCheckTimeout, peers[index:index+1], func(faults pathFaults) {
+			results[peers[index]] = faults
+			done(nil)
+		})
+	}, func(error) { done(results) })
+}
+
+// markDividedNodes adds to the reports of nodes the faults that the collector has found with checkSampledPaths. A firewall
+// may divide the cluster into sets in which each node's own check passes. A node that reports a fault itself explains
+// that of its path. If most other paths fail, the collector is in the smaller set, and gets the faults instead.
+func markDividedNodes(nodes []api.ReportedNode, collector wire.NodeID, sample map[wire.NodeID]pathFaults) {
+	var own *wire.NodeReport
+	var divided []api.ReportedNode
+	connectedCount := 0
+	for _, node := range nodes {
+		switch faults, isSampled := sample[node.ID]; {
+		case node.Report == nil || node.Report.AreStreamsBlocked || node.Report.AreFullDatagramsLost:
+		case node.ID == collector:
+			own, connectedCount = node.Report, connectedCount+1
+		case faults != pathFaults{}:
+			divided = append(divided, node)
+		case isSampled:
+			connectedCount++
+		}
+	}
+	if own == nil || len(divided) < minDividedPeerCount {
+		return
+	}
+	for _, node := range divided {
+		if len(divided) > connectedCount {
+			sample[node.ID].addToReport(own)
+		} else {
+			sample[node.ID].addToReport(node.Report)
+		}
+	}
+}
+
+// drawPeers returns the selected active peers in random order.
+func (n *Node) drawPeers(isSelected func(wire.NodeID) bool) (peers []wire.NodeID) {
 	order := n.directory.Catalog.Roster.Order
 	for _, position := range n.endpoint.Random.Perm(len(order)) {
 		if order[position] != n.endpoint.Self && isSelected(order[position]) {
 			peers = append(peers, order[position])
 		}
 	}
+	return peers
+}
+
+// checkPaths probes one of peers after another, until a stream has opened and a full datagram has passed in
+// each direction. Both follow the answer to a small ping, so a peer that is down or slow counts as no fault.
+// Distant peers prolong timeout.
+func (n *Node) checkPaths(timeout time.Duration, peers []wire.NodeID, done func(pathFaults)) {
 	if len(peers) == 0 {
 		done(pathFaults{})
 		return

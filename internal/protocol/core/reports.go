@@ -31,7 +31,8 @@ type reportService struct {
 	reporters []func(*wire.NodeReport)
 	probes    []Probe
 	// refreshReporters precedes the reporters in a request that needs a probe.
-	refreshReporters func(done func())
+	refreshReporters  func(done func())
+	checkSampledPaths func(done func(map[wire.NodeID]pathFaults))
 
 	probeResults wire.NodeReport
 	probeWaiters []func()
@@ -46,7 +47,7 @@ type collectionWaiter struct {
 func (n *Node) startReports() {
 	s := &reportService{
 		endpoint: n.endpoint, getRoster: func() []wire.Node { return n.directory.Catalog.Roster.Nodes },
-		probes: []Probe{n.reportPaths}, refreshReporters: n.verifier.RefreshVerification,
+		probes: []Probe{n.reportPaths}, refreshReporters: n.verifier.RefreshVerification, checkSampledPaths: n.checkSampledPaths,
 	}
 	s.collections = rpc.Batcher[collectionWaiter]{Clock: n.endpoint.Clock, MaxRunning: maxRunningCollections, RunBatch: s.runCollection}
 	n.reports = s
@@ -122,12 +123,26 @@ func (s *reportService) handleRequest(caller rpc.Caller, request *wire.NodeRepor
 
 func (s *reportService) runCollection(waiters []collectionWaiter) {
 	needsProbe := slices.ContainsFunc(waiters, func(waiter collectionWaiter) bool { return waiter.needsProbe })
-	s.collectReports(s.getRoster(), needsProbe, func(nodes []api.ReportedNode) {
+	var nodes []api.ReportedNode
+	var sample map[wire.NodeID]pathFaults
+	pendingCount := 2
+	finishStep := func() {
+		if pendingCount--; pendingCount > 0 {
+			return
+		}
+		markDividedNodes(nodes, s.endpoint.Self, sample)
 		for _, waiter := range waiters {
 			waiter.done(nodes, nil)
 		}
 		s.collections.FinishBatch()
-	})
+	}
+	s.collectReports(s.getRoster(), needsProbe, func(reported []api.ReportedNode) { nodes = reported; finishStep() })
+	// Periodic checks of a large cluster must cause no handshakes.
+	if needsProbe {
+		s.checkSampledPaths(func(checked map[wire.NodeID]pathFaults) { sample = checked; finishStep() })
+	} else {
+		finishStep()
+	}
 }
 
 func (s *reportService) collectReports(roster []wire.Node, needsProbe bool, done func([]api.ReportedNode)) {
