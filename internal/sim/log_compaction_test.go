@@ -2,11 +2,9 @@ package sim_test
 
 import (
 	"encoding/binary"
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/sim"
 )
@@ -32,9 +30,7 @@ func TestSlowMemberThatServesAHotKeyCompactsItsLog(t *testing.T) {
 		logBytes += len(value)
 	}
 	f.RunFor(time.Second)
-	var violation error
 	if logBytes > 3*compactionBytes {
-		violation = fmt.Errorf("the log of the slow member has %d bytes, with a compaction threshold of %d", logBytes, compactionBytes)
+		t.Errorf("the log of the slow member has %d bytes, with a compaction threshold of %d", logBytes, compactionBytes)
 	}
-	knownbug.ExpectFailure(t, "bug-slow-member-never-compacts-log", violation)
 }

@@ -380,10 +380,8 @@ func (g *group) applyCommitted(request *pb.Message) {
 		g.raft.recordApplied(entry.GetIndex())
 	}
 	g.raft.deliverResponses(request.GetResponses())
-	// A snapshot must be at an entry that Raft has handed over, and the state may be ahead of those.
-	isAtRaftIndex := g.machine.state.Applied.Index == g.raft.appliedIndex
-	if isAtRaftIndex && !g.machine.isSealed() && !g.raft.isStopped() {
-		g.log.compact(g.machine.state, g.store.getCompactionBytes(g), g.leader.listCatchUpIndexes)
+	if !g.machine.isSealed() && !g.raft.isStopped() {
+		g.log.compactIfDue(g.machine.state, g.raft.appliedIndex, g.store.getCompactionBytes(g), g.leader.listCatchUpIndexes)
 	}
 	g.finishApplying()
 }

@@ -55,6 +55,8 @@ type raftLog struct {
 	acknowledged wire.Position
 	// base is the state at the storage's snapshot. It is nil while the log is empty.
 	base *index.State
+	// nextBase, unless nil, is the state of a compaction that waits for its entries to be synced.
+	nextBase *index.State
 	// applied is the newest checkpoint of this or an earlier process. A busy group stores it with the next entries, which costs no sync.
 	applied wire.Checkpoint
 
@@ -173,6 +175,9 @@ func (l *raftLog) write(message *pb.Message, base *index.State, onDurable func()
 		l.startWrite(message, nil, onDurable)
 		return
 	}
+	if base != nil {
+		l.nextBase = nil
+	}
 	l.unsyncedWrites = append(l.unsyncedWrites, message)
 	l.startWrite(message, base, func() {
 		l.unsyncedWrites = slices.Delete(l.unsyncedWrites, 0, 1)
@@ -277,29 +282,40 @@ func (l *raftLog) runAfterSync(callback func()) {
 	}
 }
 
-// compact replaces the log up to state, which must be at a synced and committed entry, if the log has
-// outgrown both minimumBytes and its snapshot. Up to maxRetainedEntries since the previous snapshot stay
-// in memory, so that a member that lags slightly needs no snapshot. So do the entries after each of
-// listCatchUpIndexes, up to maxCatchUpFactor times the size at which the log is compacted.
-func (l *raftLog) compact(state *index.State, minimumBytes int, listCatchUpIndexes func() []uint64) {
-	previousIndex := l.base.Applied.Index
-	if l.entryBytes < max(minimumBytes, l.snapshotBytes) || state.Applied.Index <= previousIndex || l.snapshotWriter != nil {
+// compactIfDue compacts a log that has outgrown both minimumBytes and its snapshot. A snapshot must be at an entry that Raft
+// has handed over, which raftIndex is the last of. state may stay ahead of those, so a copy of it waits for them.
+func (l *raftLog) compactIfDue(state *index.State, raftIndex uint64, minimumBytes int, listCatchUpIndexes func() []uint64) {
+	if l.entryBytes < max(minimumBytes, l.snapshotBytes) || state.Applied.Index <= l.base.Applied.Index || l.snapshotWriter != nil {
+		l.nextBase = nil
 		return
 	}
-	base := state.Clone()
+	if l.nextBase == nil || l.nextBase.Applied.Index <= l.base.Applied.Index || state.Applied.Index == raftIndex {
+		l.nextBase = state.Clone()
+	}
+	if base := l.nextBase; base.Applied.Index <= raftIndex {
+		l.nextBase = nil
+		l.compact(base, minimumBytes, listCatchUpIndexes)
+	}
+}
+
+// compact replaces the log up to base, which must be at a synced and committed entry. Up to maxRetainedEntries since the
+// previous snapshot stay in memory, so that a member that lags slightly needs no snapshot. So do the entries after each of
+// listCatchUpIndexes, up to maxCatchUpFactor times the size at which the log is compacted.
+func (l *raftLog) compact(base *index.State, minimumBytes int, listCatchUpIndexes func() []uint64) {
+	previousIndex := l.base.Applied.Index
 	l.base, l.entryBytes = base, 0
 	l.writeSnapshot(base, func(mutations []env.Mutation) {
 		l.writeToDisk(append(mutations, l.getReplacedRanges(base, base.Applied.Index)...), nil)
 	})
-	_, err := l.storage.CreateSnapshot(state.Applied.Index, nil, nil)
+	_, err := l.storage.CreateSnapshot(base.Applied.Index, nil, nil)
 	requireSuccess(err)
-	retainedCount := min(state.Applied.Index-previousIndex, maxRetainedEntries)
+	retainedCount := min(base.Applied.Index-previousIndex, maxRetainedEntries)
 	for _, afterIndex := range listCatchUpIndexes() {
-		if afterIndex+retainedCount < state.Applied.Index && l.hasEntriesWithin(afterIndex, maxCatchUpFactor*max(minimumBytes, l.snapshotBytes)) {
-			retainedCount = state.Applied.Index - afterIndex
+		if afterIndex+retainedCount < base.Applied.Index && l.hasEntriesWithin(afterIndex, maxCatchUpFactor*max(minimumBytes, l.snapshotBytes)) {
+			retainedCount = base.Applied.Index - afterIndex
 		}
 	}
-	if err := l.storage.Compact(state.Applied.Index - retainedCount); !errors.Is(err, raft.ErrCompacted) {
+	if err := l.storage.Compact(base.Applied.Index - retainedCount); !errors.Is(err, raft.ErrCompacted) {
 		requireSuccess(err)
 	}
 }
