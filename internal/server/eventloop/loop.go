@@ -2,6 +2,8 @@
 package eventloop
 
 import (
+	"fmt"
+	"runtime/debug"
 	"sync"
 	"time"
 )
@@ -115,6 +117,7 @@ func (l *Loop) Close() {
 
 // runBatchesAndUnlock returns once the queue is empty or another goroutine is responsible for it.
 func (l *Loop) runBatchesAndUnlock() {
+	defer exitOnPanic()
 	for range maxBatchesPerCaller {
 		if l.hasOwner || len(l.queue) == 0 {
 			l.mutex.Unlock()
@@ -147,6 +150,16 @@ func (l *Loop) runBatchesAndUnlock() {
 		}()
 	}
 	l.mutex.Unlock()
+}
+
+// exitOnPanic keeps a caller of Run, such as net/http, from recovering a task's panic. The loop would keep its owner, and
+// the node would hang while its process runs.
+func exitOnPanic() {
+	if cause := recover(); cause != nil {
+		message := fmt.Sprintf("%v\n\n%s", cause, debug.Stack())
+		go func() { panic(message) }()
+		select {}
+	}
 }
 
 func (l *Loop) runTasksAndUnlock() {

@@ -5,7 +5,12 @@ import (
 	"time"
 )
 
+// diskSizeTimeout is how long GetStatistics waits for Pebble, whose lock a write of the manifest holds.
+const diskSizeTimeout = 200 * time.Millisecond
+
 type counters struct {
+	// diskBytes is the last result of measureDiskSize.
+	diskBytes                                   atomic.Uint64
 	writes, syncs, syncNanoseconds, writeStalls atomic.Uint64
 	reads, refusedReads, failedReads            atomic.Uint64
 	repairedBlocks                              atomic.Uint64
@@ -18,14 +23,19 @@ type Statistics struct {
 	ReadCount, RefusedReadCount, FailedReadCount uint64
 	RepairedBlockCount                           uint64
 	QueuedWriteBytes                             int64
-	// DiskBytes is the size of the database's files. It is zero once the store has failed or is closed.
+	// DiskBytes is the size of the database's files, or an earlier one while the disk hangs. It is zero once the store has failed or is closed.
 	DiskBytes    uint64
 	IsOverloaded bool
 }
 
-// GetStatistics is safe on any goroutine. It may wait for Pebble's lock, so it is not for the event loop.
+// GetStatistics is safe on any goroutine. It may wait for diskSizeTimeout, so it is not for the event loop.
 func (s *Store) GetStatistics() Statistics {
-	statistics := Statistics{
+	select {
+	case <-s.diskSizeCalls.DoChan("", s.measureDiskSize):
+	case <-time.After(diskSizeTimeout):
+	}
+	return Statistics{
+		DiskBytes:          s.counters.diskBytes.Load(),
 		WriteCount:         s.counters.writes.Load(),
 		SyncCount:          s.counters.syncs.Load(),
 		WriteStallCount:    s.counters.writeStalls.Load(),
@@ -37,10 +47,15 @@ func (s *Store) GetStatistics() Statistics {
 		QueuedWriteBytes:   s.queuedWriteBytes.Load(),
 		IsOverloaded:       s.IsOverloaded(),
 	}
+}
+
+func (s *Store) measureDiskSize() (any, error) {
 	s.closeMutex.RLock()
 	defer s.closeMutex.RUnlock()
+	var size uint64
 	if !s.isClosed && s.GetFailure() == nil {
-		statistics.DiskBytes = s.database.Metrics().DiskSpaceUsage()
+		size = s.database.Metrics().DiskSpaceUsage()
 	}
-	return statistics
+	s.counters.diskBytes.Store(size)
+	return size, nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -94,8 +95,9 @@ type Store struct {
 	failure  *failureState
 	counters counters
 	// closeMutex keeps a metrics scrape from using the database during or after Close.
-	closeMutex sync.RWMutex
-	isClosed   bool
+	closeMutex    sync.RWMutex
+	isClosed      bool
+	diskSizeCalls singleflight.Group
 }
 
 var _ env.Disk = (*Store)(nil)
