@@ -138,7 +138,7 @@ func isTableName(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 // checkInventory returns an error if a file of the data directory is missing, replaced or overwritten.
 func (s *Store) checkInventory() error {
-	for _, file := range []*linkedFile{s.identityFile, s.position.file, s.doublewriter.files[0].linkedFile, s.doublewriter.files[1].linkedFile} {
+	for _, file := range s.getSmallFiles() {
 		if err := file.checkIfIdle(); err != nil {
 			return err
 		}

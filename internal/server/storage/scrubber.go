@@ -104,6 +104,7 @@ func (s *Store) scrubTables() error {
 	if err := s.scrubAppendedFiles(); err != nil {
 		return err
 	}
+	s.scrubSmallFiles()
 	c.finishPass()
 	if onScrubbed != nil {
 		s.loop.Run(onScrubbed)

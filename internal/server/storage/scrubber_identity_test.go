@@ -1,32 +1,41 @@
 package storage
 
 import (
-	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
-
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
-func TestScrubFindsADamagedIdentity(t *testing.T) {
-	store := createPopulatedStore(t)
-	// The mutex keeps the inventory's check from seeing the temporary modification time.
-	store.identityFile.mutex.Lock()
-	err := damageSilently(store.identityFile.path)
-	store.identityFile.mutex.Unlock()
-	requireNoError(t, err)
-	finished := make(chan struct{})
-	store.loop.Run(func() { store.ScrubIfSmall(func() { close(finished) }) })
-	select {
-	case <-finished:
-	case <-store.Failed():
+func TestScrubReplacesADamagedSmallFile(t *testing.T) {
+	for index, name := range []string{identityFileName, positionFileName, "DOUBLEWRITE.0", "DOUBLEWRITE.1"} {
+		t.Run(name, func(t *testing.T) {
+			store := createPopulatedStore(t)
+			mustWrite(t, store, newSet("before", nil))
+			// The mutex keeps the inventory's check from seeing the temporary modification time.
+			file := store.getSmallFiles()[index]
+			file.mutex.Lock()
+			err := damageSilently(filepath.Join(store.directory, name))
+			file.mutex.Unlock()
+			requireNoError(t, err)
+			scrubAndWait(t, store)
+			for _, file := range store.getSmallFiles() {
+				if !file.isIntact() {
+					t.Errorf("%s is damaged after the scrub", file.path)
+				}
+			}
+			mustWrite(t, store, newSet("after", nil))
+			// The copy is the directory of a killed process.
+			keyCount, killed := len(scanAll(t, store)), t.TempDir()
+			requireNoError(t, os.CopyFS(killed, os.DirFS(store.directory)))
+			requireNoError(t, store.Close())
+			for _, directory := range []string{killed, store.directory} {
+				reopened, err := openAt(nil, directory, testOwner)
+				requireNoError(t, err)
+				if count := len(scanAll(t, reopened)); count != keyCount || reopened.GetID() != store.GetID() {
+					t.Errorf("the store has %d keys and disk ID %v, expected %d and %v", count, reopened.GetID(), keyCount, store.GetID())
+				}
+				requireNoError(t, reopened.Close())
+			}
+		})
 	}
-	var violation error
-	if store.Close() == nil {
-		if reopened, err := openAt(nil, store.directory, testOwner); err != nil {
-			violation = fmt.Errorf("the scrub passed, but the next start failed: %w", err)
-		} else {
-			requireNoError(t, reopened.Close())
-		}
-	}
-	knownbug.ExpectFailure(t, "bug-scrubber-omits-small-files", violation)
 }

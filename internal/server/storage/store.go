@@ -79,7 +79,8 @@ type Store struct {
 	hasUnsyncedWrites  bool
 	inventoryCheckedAt time.Time
 	inventory          fileInventory
-	identityFile       *linkedFile
+	identity           identity
+	smallFiles         atomic.Pointer[[]*linkedFile]
 	position           syncedPosition
 	doublewriter       doublewriter
 	freeSpace          freeSpaceMonitor
@@ -237,10 +238,8 @@ func (s *Store) openAs(options Options) error {
 			return err
 		}
 	}
-	if s.identityFile, err = linkConstantFile(s.fileSystem, s.fileSystem.PathJoin(s.directory, identityFileName)); err != nil {
-		return err
-	}
-	return s.createDoublewriteFiles()
+	s.identity = claimed
+	return s.startSmallFiles()
 }
 
 // GetID implements env.Disk.
