@@ -75,7 +75,12 @@ func (endpoint *endpoint) exchangeRequest(call *call, reply *reply, connection n
 		reader.recordEnd()
 		endpoint.pending.removeAttempt(attempt, err == nil)
 	}
-	if !stopAbort() || err != nil || httpRequest.ConnectionClose() || httpResponse.ConnectionClose() || httpResponse.StatusCode() == fasthttp.StatusSwitchingProtocols {
+	// The next attempt of a bulk request follows this one, and must reach another node behind the same URL.
+	isFaultyNode := reply.isBulk && err == nil && isFaultOfNode(httpResponse)
+	if isFaultyNode {
+		endpoint.dialer.AvoidAddress(connection.RemoteAddr().String())
+	}
+	if !stopAbort() || err != nil || isFaultyNode || httpRequest.ConnectionClose() || httpResponse.ConnectionClose() || httpResponse.StatusCode() == fasthttp.StatusSwitchingProtocols {
 		_ = connection.Close()
 		endpoint.pool.setEmptyCause(calltrace.DialAfterFailure)
 	} else {
@@ -93,6 +98,15 @@ func (endpoint *endpoint) exchangeRequest(call *call, reply *reply, connection n
 	if reply.networkError = err; err == nil {
 		decodeResponse(httpResponse, reply)
 	}
+}
+
+// isFaultOfNode reports that another node may answer the request, and that this one is not merely busy.
+func isFaultOfNode(response *fasthttp.Response) bool {
+	switch string(response.Header.Peek(publicapi.ProblemHeader)) {
+	case publicapi.ErrUnavailable.Type, publicapi.ErrNotReady.Type, publicapi.ErrFormatMismatch.Type, publicapi.ErrWrongCluster.Type:
+		return true
+	}
+	return false
 }
 
 // acquireSlot returns false if call stops first. Behind a load balancer, attempts at an unresponsive node share the slots with all others.

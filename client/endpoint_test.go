@@ -82,3 +82,21 @@ func TestErrorsOfALostShardCloseNoConnection(t *testing.T) {
 		})
 	}
 }
+
+// The first connection to the only URL leads to a node that refuses every request.
+func TestBulkRequestLeavesAFaultyNodeBehindALoadBalancer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var network *fakeNetwork
+		network = startFakeNetwork(t, 1, func(receivedRequest) behaviour {
+			network.mutex.Lock()
+			defer network.mutex.Unlock()
+			if network.dialCount == 1 {
+				return sendProblem(publicapi.ErrFormatMismatch, "")
+			}
+			return func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write([]byte(`{"keys":[]}`)) }
+		})
+		if _, err := network.client.List(t.Context(), ListRequest{}); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -151,6 +151,20 @@ class FailoverTest(ClusterTestCase):
         self.assertIsNone(self.create_client(urls, read_timeout=2).get(self.key))
         self.assertEqual(attempt_kinds, [None] + ["hedge"] * 10)
 
+    def test_read_through_a_single_url_hedges_around_a_silent_node(self):
+        attempt_kinds, is_finished = [], threading.Event()
+        self.addCleanup(is_finished.set)
+
+        def hold_first_request(exchange):
+            attempt_kinds.append(exchange.headers.get("Shiftkv-Attempt"))
+            if len(attempt_kinds) > 1:
+                return exchange.forward_request()
+            is_finished.wait()
+            return None
+
+        self.assertIsNone(self.create_client([self.start_proxy(hold_first_request)]).get(self.key))
+        self.assertEqual(attempt_kinds[:2], [None, "hedge"])
+
     def test_retry_after_delays_the_repeat(self):
         for overload_headers, proxy_count in (({}, 1), ({"Shiftkv-Overload": "cluster"}, 2)):
             exchanges = []

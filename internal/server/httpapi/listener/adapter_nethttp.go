@@ -168,6 +168,9 @@ func (adapter *netHTTPAdapter) serveRequest(writer http.ResponseWriter, httpRequ
 		connection.hasUnreadInput.Store(true)
 		headers.Set("Connection", "close")
 	}
+	if response.ClosesConnection {
+		headers.Set("Connection", "close")
+	}
 	writer.WriteHeader(response.Status)
 	// net/http writes the HEADERS frame, the DATA frame and the end of the stream one by one. The last write follows the return.
 	if isSmall := len(response.Body) > 0 && len(response.Body) <= maxCoalescedBodySize; isSmall && httpRequest.ProtoMajor == 2 && httpRequest.Method != http.MethodHead {

@@ -148,7 +148,7 @@ func (s *http1Stream) clearReadDeadline() {
 }
 
 func (s *http1Stream) sendResponse(response *Response, framing http1Framing) (isReusable bool) {
-	framing.isLast = framing.isLast || s.connection.IsDraining()
+	framing.isLast = framing.isLast || response.ClosesConnection || s.connection.IsDraining()
 	return sendHTTP1Response(s.stream, response, framing)
 }
 

@@ -81,6 +81,8 @@ type Response struct {
 	ExtraHeaders []Header
 	// ClusterID and RequestID, unless empty, are the values of their headers.
 	ClusterID, RequestID string
+	// ClosesConnection ends the connection after this response, or with HTTP/2 after its open streams.
+	ClosesConnection bool
 	// OnSent, unless nil, is called once the body is no longer in use.
 	OnSent func()
 }

@@ -3,10 +3,11 @@ package publichandler
 
 import (
 	"net/http"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -32,6 +33,7 @@ type Handler struct {
 	auditRestore             func(request *listener.Request, token wire.Token, detail string) error
 	endpointCache            endpointCache
 	uploads                  uploadTable
+	closer                   connectionCloser
 	readCalls                sync.Pool
 	// retirement is nil until the cluster has a successor.
 	retirement           atomic.Pointer[retirement]
@@ -63,6 +65,7 @@ func New(node *nodeaccess.Node, config Config, metrics *listener.RequestMetrics)
 		scans:        admission.NewLimiter[wire.Digest](scanAdmission),
 		requestRates: newRequestRates(),
 		auditRestore: config.AuditRestore,
+		closer:       connectionCloser{closes: rate.NewLimiter(maxClosesPerSecond, maxClosesPerSecond)},
 	}
 }
 
@@ -109,6 +112,8 @@ type requestSummary struct {
 // completeResponse names the cluster and the request in result, and counts it.
 func (handler *Handler) completeResponse(summary *requestSummary, result *listener.Response) {
 	result.ClusterID, result.RequestID = handler.node.ClusterID, summary.id
+	// A health check keeps its own connection.
+	result.ClosesConnection = summary.operation != "other" && handler.closer.shouldClose(result)
 	if summary.operation == "read" || summary.operation == "batch" {
 		result.ReportClusterOverload(summary.shedder)
 	}
@@ -190,19 +195,4 @@ func newPreflightResponse() listener.Response {
 
 func (*Handler) serveLiveness(*listener.Request) listener.Response {
 	return listener.Response{Status: http.StatusOK, ContentType: "text/plain; charset=utf-8", Body: []byte("ok\n")}
-}
-
-func (handler *Handler) serveReadiness(request *listener.Request) listener.Response {
-	status, err := handler.node.GetCachedStatus()
-	if err != nil {
-		return listener.NewProblemResponse(publicapi.ErrNotReady)
-	}
-	result := handler.serveLiveness(request)
-	if !status.IsReady && status.FormatMismatch != "" {
-		result = listener.NewProblemResponse(publicapi.ErrNotReady.WithDetail("%s", status.FormatMismatch))
-	} else if !status.IsReady || request.Connection.IsDraining() {
-		result = listener.NewProblemResponse(publicapi.ErrNotReady)
-	}
-	result.ExtraHeaders = append(result.ExtraHeaders, listener.Header{Name: publicapi.NodeIDHeader, Value: strconv.Itoa(int(status.ID))})
-	return result
 }

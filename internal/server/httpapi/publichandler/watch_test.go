@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"reflect"
 	"regexp"
 	"runtime"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/apitest"
@@ -315,4 +317,25 @@ func TestIdleWatchHasNoGoroutine(t *testing.T) {
 	if addedCount := runtime.NumGoroutine() - startCount; addedCount > watchCount/4 {
 		t.Errorf("%d watches added %d goroutines", watchCount, addedCount)
 	}
+}
+
+// A browser waits for a free stream, and opens no second connection.
+func TestReadIsAnsweredBesideManyWatchesOfOneHTTP2Connection(t *testing.T) {
+	const watchCount = 32
+	f := startFixture(t, fixtureConfig{TLS: apitest.WriteCertificate(t, t.TempDir())})
+	for range watchCount {
+		f.openWatch("key=a")
+	}
+	var violation error
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		if !info.Reused {
+			violation = fmt.Errorf("a read beside %d watches needed a second connection", watchCount)
+		}
+	}})
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.BaseURL+"/v1/kv/a", nil)
+	apitest.RequireNoError(t, err)
+	response, err := f.Transport.RoundTrip(request)
+	apitest.RequireNoError(t, err)
+	apitest.RequireNoError(t, response.Body.Close())
+	knownbug.ExpectFailure(t, "bug-watches-fill-http2-connection", violation)
 }

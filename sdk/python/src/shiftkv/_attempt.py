@@ -63,6 +63,7 @@ class Attempt:
         self, endpoint: Endpoint, cluster_id: str, tls_context: ssl.SSLContext | None, deadline: float = math.inf
     ) -> None:
         self.transfer: Transfer | None = None
+        self.is_downloading = False
         self.started_at = time.monotonic()
         self.endpoint = endpoint
         self.cluster_id = cluster_id
@@ -148,6 +149,7 @@ class Attempt:
     def _exchange_messages(self, connection: http.client.HTTPConnection, request: Request) -> Reply:
         self._send_request(connection, request)
         with connection.getresponse() as response:
+            self.is_downloading = response.status == 200
             transfer = Transfer(parse_integer(response.headers.get("Shiftkv-Size", "")), is_upload=False)
             if transfer.size > TRACKED_DOWNLOAD_SIZE:
                 self.transfer = transfer

@@ -28,6 +28,9 @@ COMPARISON_SECONDS = 0.3
 # Only another download tells a slow node from a slow link. The second hedge covers a slow or blocked first one.
 MAX_COMPARISON_COUNT = 2
 COMPARISON_INTERVAL_SECONDS = 0.5
+# The nth attempt at a single URL waits n times this for its response. The first response so ends the later attempts
+# before they download anything, at any round trip.
+SINGLE_URL_INTERVAL_SECONDS = 0.7
 
 Result = TypeVar("Result")
 
@@ -57,6 +60,7 @@ class Call:
             while (now := time.monotonic()) < deadline:
                 self._cancel_slower_downloads(now)
                 self._release_overdue_endpoints(now)
+                self._review_single_url(now)
                 if self._replies.empty() and now >= self._get_next_attempt_time(now):
                     self._start_attempt(now)
                 wake_time = now + FAST_INTERVAL_SECONDS
@@ -87,6 +91,8 @@ class Call:
 
     def _get_next_attempt_time(self, now: float) -> float:
         """A transfer that will end in time postpones the next attempt, because the slow link may be the caller's."""
+        if self._find_single_url_download():
+            return self._deadline
         end_time = min((download.estimate_end(now) for download in self._list_downloads()), default=now)
         if self._comparison_count < MAX_COMPARISON_COUNT and end_time > now + COMPARISON_INTERVAL_SECONDS:
             return max(self._last_attempt_time + COMPARISON_INTERVAL_SECONDS, self._cluster_retry_time)
@@ -121,6 +127,27 @@ class Call:
                 self._overdue_attempts.add(attempt)
                 self._release_endpoint(attempt.endpoint)
 
+    def _is_read_of_single_url(self) -> bool:
+        return self._request.method == "GET" and len(self._binding.cluster.endpoints) == 1
+
+    def _find_single_url_download(self) -> Attempt | None:
+        """Return the oldest attempt that is receiving a value, if the call reads through a single URL."""
+        attempts = self._list_attempts() if self._is_read_of_single_url() else []
+        downloads = (attempt for attempt in attempts if attempt.is_downloading)
+        return min(downloads, key=lambda attempt: attempt.started_at, default=None)
+
+    def _review_single_url(self, now: float) -> None:
+        """A single URL may be a load balancer, which sends each attempt to another node."""
+        if downloading := self._find_single_url_download():
+            for attempt in self._list_attempts():
+                if attempt is not downloading:
+                    attempt.cancel()
+        elif self._is_read_of_single_url():
+            for attempt in list(self._pending_attempts.values()):
+                if now - attempt.started_at > SINGLE_URL_INTERVAL_SECONDS * len(self._list_attempts()):
+                    self._overdue_attempts.add(attempt)
+                    self._release_endpoint(attempt.endpoint)
+
     def _release_endpoint(self, endpoint: Endpoint) -> None:
         del self._pending_attempts[endpoint]
         if self._cluster and endpoint in self._cluster.endpoints:
@@ -145,7 +172,7 @@ class Call:
             self._probed_endpoint = endpoint
         request = self._request
         if self._attempt_count > 0 and request.method == "GET":
-            attempt_kind = "hedge" if self._pending_attempts else "retry"
+            attempt_kind = "hedge" if self._list_attempts() else "retry"
             request = dataclasses.replace(request, headers={**request.headers, "Shiftkv-Attempt": attempt_kind})
         if self._list_downloads():
             self._comparison_count += 1
