@@ -4,7 +4,9 @@
 
 **First run.** On 4 shared cores, all packages but the protocol, the simulator and the integration tests took 38 CPU-minutes. It reported two races: [the record of an undo](bug-undo-record-loses-hashes.md),
 and `TestWatchTraces`, which wrote to a response from outside its handler. Four tests of the harness failed with no report, and the one that was read had exceeded a deadline.
-The integration tests read a process's output while it was being written.
+The integration tests read a process's output while it was being written. They took 32 CPU-minutes, and none of their node processes reported a race.
+
+Five nodes that were built with `-race` then ran the recorded history for 150 s, with 22 faults, and reported none either. That record's only violations were 140 `overloaded` responses without a fault, on four saturated cores.
 
 | Option | Verdict |
 |---|---|
@@ -12,5 +14,5 @@ The integration tests read a process's output while it was being written.
 | Run it beside the JavaScript tests, which leave the cores idle | Those use real time, so the load could fail them. |
 | **Fail only for a report, and run beside the linter and the simulations of the next format** | Chosen: `scripts/check-races`. No step beside it depends on timing, and the ordinary run judges every assertion. |
 
-`GORACE=log_path` also collects the reports of the integration tests' node processes, whose output a passing test discards. A timeout of 330 s bounds the step, which says so if that ended any test.
+`GORACE=log_path` also collects the reports of the integration tests' node processes, whose output a passing test discards. The step has a low priority and a timeout of 270 s, and says so if that ended any test.
 With the undo's race restored, the script exits with 1.
