@@ -13,7 +13,7 @@ The delayed swap took the inline record for one that it had merged, and dropped 
 | Half | From | Cost |
 |---|---|---|
 | A value is garbage only if neither `recent` nor the key's page refers to it. | At once | One lookup in a page for each duplicate or release of a superseded value |
-| The repetition always raises the page's revision, which rejects the delayed swap. | Format 8 | That flush is repeated, at most once for each repeated key. |
+| A swap removes only the inline records that it lists. At first, the repetition [rejected the swap](bug-repeated-write-rejects-relocation.md) instead. | Format 8 | Up to 9 bytes of the swap for each such record |
 
 Only the second half keeps the record of the repetition. Before the finalization, the key can thus return to its earlier copies, and a refill within that delay skips them.
 A refill cannot restore every value behind an inline record of the same version instead: some of those are rightly deleted, so it would never end.

@@ -34,8 +34,9 @@ func TestLateDuplicateKeepsAValueThatADelayedFlushRefersTo(t *testing.T) {
 			f.propose(f.waitForCommand(proposals))
 			f.RunFor(deletionTimeout)
 			f.releaseMessages(swaps)
+			f.requireRewriteResult(flush, true)
 			// From SafetyFormat on, the record of the repetition stays, because the older copies may be lost.
-			f.requireRewriteResult(flush, format < wire.SafetyFormat)
+			f.require(format < wire.SafetyFormat || len(f.getView().Records) == 1, "recent has %d records, expected 1", len(f.getView().Records))
 			f.RunFor(deletionTimeout)
 			f.requireValue(via, 0, write)
 

@@ -1,11 +1,9 @@
 package sim_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -23,9 +21,6 @@ func TestRepeatedSmallWriteDoesNotRejectARelocation(t *testing.T) {
 	f.require(err == nil && result == write.Result, "the identical write returned %+v and %v", result, err)
 	f.releaseMessages(proposals)
 	f.RunFor(5 * time.Second)
-	var violation error
-	if f.getView().Pages[0].Object.Seed == seed {
-		violation = errors.New("the relocation has not replaced the page")
-	}
-	knownbug.ExpectFailure(t, "bug-repeated-write-rejects-relocation", violation)
+	f.require(f.getView().Pages[0].Object.Seed != seed, "the relocation has not replaced the page")
+	f.require(len(f.getView().Records) == 1, "recent has %d records, expected that of the repeated write", len(f.getView().Records))
 }

@@ -170,7 +170,7 @@ func (s *State) applySwap(swap *wire.Swap, command *wire.Command, effect *Effect
 	var merged []*wire.Record
 	hasConflict := false
 	s.recent.VisitRecords(start, end, func(record *wire.Record) {
-		if isRecordMerged(record, swap) {
+		if s.isRecordMerged(record, swap) {
 			merged = append(merged, record)
 		} else if slices.Contains(swap.ImportedKeys, wire.HashKey(record.Key)) {
 			hasConflict = true

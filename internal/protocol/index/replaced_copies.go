@@ -21,11 +21,11 @@ func (s *State) needsNewCopies(record *wire.Record) bool {
 }
 
 // replaceCopies stores record at the key's current version. A swap with the superseded reference must not remove record
-// from recent, so a new revision rejects that swap where isRecordMerged cannot tell.
+// from recent. Before wire.SafetyFormat, isRecordMerged cannot tell that for a small value, so a new revision rejects the swap.
 func (s *State) replaceCopies(record *wire.Record, effect *Effect) {
 	previous := s.recent.StoreRecord(record)
 	effect.addSuperseded(previous)
-	if (previous != nil || s.Metadata.Format >= wire.SafetyFormat) && record.Value == nil && GetFreshValueSize(record) == 0 {
+	if previous != nil && s.Metadata.Format < wire.SafetyFormat && record.Value == nil && GetFreshValueSize(record) == 0 {
 		page := *s.FindPage(record.Key)
 		page.Revision++
 		s.storePage(&page)
@@ -36,13 +36,15 @@ func (s *State) replaceCopies(record *wire.Record, effect *Effect) {
 func GetSeedPrefix(value *wire.Reference) uint64 { return binary.BigEndian.Uint64(value.Seed[:]) }
 
 // isRecordMerged reports whether the new pages of swap replace record, which is in recent.
-func isRecordMerged(record *wire.Record, swap *wire.Swap) bool {
+func (s *State) isRecordMerged(record *wire.Record, swap *wire.Swap) bool {
 	if record.Version > swap.Version {
 		return false
 	}
-	isListed := record.Value == nil && GetFreshValueSize(record) == 0
-	if !isListed && record.Value != nil {
+	isListed := GetFreshValueSize(record) == 0
+	if record.Value != nil {
 		_, isListed = slices.BinarySearch(swap.MergedSeedPrefixes, GetSeedPrefix(record.Value))
+	} else if isListed && !record.IsTombstone && s.Metadata.Format >= wire.SafetyFormat {
+		_, isListed = slices.BinarySearch(swap.InlineVersions, record.Version)
 	}
 	return isListed || slices.Contains(swap.FreshVersions, record.Version)
 }

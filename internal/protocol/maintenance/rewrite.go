@@ -113,13 +113,17 @@ func (m *Maintainer) loadRewrite(view *wire.View, done func(*rewrite, error)) {
 		r := &rewrite{maintainer: m, view: view, records: records, superseded: replaced, swap: wire.Swap{OldRevisionSum: index.SumRevisions(view.Pages), Version: view.Version}, parallelism: copyParallelism}
 		r.swap.CatalogVersion = m.getRosterVersion()
 		r.freesSpace, r.collector = isSpaceFreed(view, replaced), m.endpoint.Self
+		listsInlineVersions := m.directory.GetDescriptor(view.Shard).GetFormat() >= wire.SafetyFormat
 		for _, record := range view.Records {
 			if index.GetFreshValueSize(&record) > 0 {
 				r.swap.FreshVersions = append(r.swap.FreshVersions, record.Version)
 			} else if record.Value != nil {
 				r.swap.MergedSeedPrefixes = append(r.swap.MergedSeedPrefixes, index.GetSeedPrefix(record.Value))
+			} else if !record.IsTombstone && listsInlineVersions {
+				r.swap.InlineVersions = append(r.swap.InlineVersions, record.Version)
 			}
 		}
+		slices.Sort(r.swap.InlineVersions)
 		slices.Sort(r.swap.MergedSeedPrefixes)
 		for index := range view.Pages {
 			r.swap.OldSeeds = append(r.swap.OldSeeds, view.Pages[index].Object.Seed)

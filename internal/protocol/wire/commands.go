@@ -78,6 +78,9 @@ type Swap struct {
 	ImportedRecords []Record
 	// ImportedSegment, unless nil, has them instead. The state machine sets its sequences and its time.
 	ImportedSegment *Segment
+	// InlineVersions has the sorted versions of the other values that the merge saw in recent. From SafetyFormat on, recent
+	// keeps those that it lacks, because a repeated write stores its record at an earlier version.
+	InlineVersions []Version `format:"8"`
 }
 
 // CatalogChange stores Records in the system shard, under one new version.

@@ -3033,6 +3033,536 @@ func (z *Succession) Msgsize() (s int) {
 	return
 }
 
+// marshal17Fields omits any later fields
+func (z *Swap) marshal17Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OldSeeds)))
+	for za0001 := range z.OldSeeds {
+		o = msgp.AppendBytes(o, (z.OldSeeds[za0001])[:])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NewPages)))
+	for za0003 := range z.NewPages {
+		o, err = z.NewPages[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "NewPages", za0003)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.Version))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ImportedKeys)))
+	for za0004 := range z.ImportedKeys {
+		o = msgp.AppendUint64(o, uint64(z.ImportedKeys[za0004]))
+	}
+	o = msgp.AppendBytes(o, (z.ImportID)[:])
+	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	o = msgp.AppendUint32(o, z.OldRevisionSum)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FreshVersions)))
+	for za0006 := range z.FreshVersions {
+		o = msgp.AppendUint64(o, uint64(z.FreshVersions[za0006]))
+	}
+	o = msgp.AppendBytes(o, (z.ImportRun)[:])
+	o = msgp.AppendUint32(o, uint32(z.ImportFence))
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.ImportCounts.StoredCount)
+	o = msgp.AppendInt(o, z.ImportCounts.CreatedCount)
+	o = msgp.AppendInt(o, z.ImportCounts.OverwrittenCount)
+	o = msgp.AppendBool(o, z.IsSalvage)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LostRanges)))
+	for za0008 := range z.LostRanges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.LostRanges[za0008].Start)
+		o = msgp.AppendString(o, z.LostRanges[za0008].End)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MergedSeedPrefixes)))
+	for za0009 := range z.MergedSeedPrefixes {
+		o = msgp.AppendUint64(o, z.MergedSeedPrefixes[za0009])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ImportedRecords)))
+	for za0010 := range z.ImportedRecords {
+		o, err = z.ImportedRecords[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportedRecords", za0010)
+			return
+		}
+	}
+	if z.ImportedSegment == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ImportedSegment.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportedSegment")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.InlineVersions)))
+	for za0011 := range z.InlineVersions {
+		o = msgp.AppendUint64(o, uint64(z.InlineVersions[za0011]))
+	}
+	return
+}
+
+// marshal16Fields omits any later fields
+func (z *Swap) marshal16Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OldSeeds)))
+	for za0001 := range z.OldSeeds {
+		o = msgp.AppendBytes(o, (z.OldSeeds[za0001])[:])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NewPages)))
+	for za0003 := range z.NewPages {
+		o, err = z.NewPages[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "NewPages", za0003)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.Version))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ImportedKeys)))
+	for za0004 := range z.ImportedKeys {
+		o = msgp.AppendUint64(o, uint64(z.ImportedKeys[za0004]))
+	}
+	o = msgp.AppendBytes(o, (z.ImportID)[:])
+	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	o = msgp.AppendUint32(o, z.OldRevisionSum)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FreshVersions)))
+	for za0006 := range z.FreshVersions {
+		o = msgp.AppendUint64(o, uint64(z.FreshVersions[za0006]))
+	}
+	o = msgp.AppendBytes(o, (z.ImportRun)[:])
+	o = msgp.AppendUint32(o, uint32(z.ImportFence))
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.ImportCounts.StoredCount)
+	o = msgp.AppendInt(o, z.ImportCounts.CreatedCount)
+	o = msgp.AppendInt(o, z.ImportCounts.OverwrittenCount)
+	o = msgp.AppendBool(o, z.IsSalvage)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LostRanges)))
+	for za0008 := range z.LostRanges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.LostRanges[za0008].Start)
+		o = msgp.AppendString(o, z.LostRanges[za0008].End)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MergedSeedPrefixes)))
+	for za0009 := range z.MergedSeedPrefixes {
+		o = msgp.AppendUint64(o, z.MergedSeedPrefixes[za0009])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ImportedRecords)))
+	for za0010 := range z.ImportedRecords {
+		o, err = z.ImportedRecords[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportedRecords", za0010)
+			return
+		}
+	}
+	if z.ImportedSegment == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ImportedSegment.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportedSegment")
+			return
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Swap) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case len(z.InlineVersions) > 0:
+		return z.marshal17Fields(b)
+	default:
+		return z.marshal16Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.InlineVersions)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldSeeds")
+			return
+		}
+		if cap(z.OldSeeds) >= int(zb0002) {
+			z.OldSeeds = (z.OldSeeds)[:zb0002]
+		} else {
+			z.OldSeeds = make([]Seed, zb0002)
+		}
+		for za0001 := range z.OldSeeds {
+			bts, err = msgp.ReadExactBytes(bts, (z.OldSeeds[za0001])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "OldSeeds", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NewPages")
+			return
+		}
+		if cap(z.NewPages) >= int(zb0003) {
+			z.NewPages = (z.NewPages)[:zb0003]
+		} else {
+			z.NewPages = make([]Page, zb0003)
+		}
+		for za0003 := range z.NewPages {
+			bts, err = z.NewPages[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NewPages", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = Version(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportedKeys")
+			return
+		}
+		if cap(z.ImportedKeys) >= int(zb0005) {
+			z.ImportedKeys = (z.ImportedKeys)[:zb0005]
+		} else {
+			z.ImportedKeys = make([]KeyHash, zb0005)
+		}
+		for za0004 := range z.ImportedKeys {
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ImportedKeys", za0004)
+					return
+				}
+				z.ImportedKeys[za0004] = KeyHash(zb0006)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.ImportID)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ImportID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatalogVersion")
+				return
+			}
+			z.CatalogVersion = Version(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OldRevisionSum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldRevisionSum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FreshVersions")
+			return
+		}
+		if cap(z.FreshVersions) >= int(zb0008) {
+			z.FreshVersions = (z.FreshVersions)[:zb0008]
+		} else {
+			z.FreshVersions = make([]Version, zb0008)
+		}
+		for za0006 := range z.FreshVersions {
+			{
+				var zb0009 uint64
+				zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FreshVersions", za0006)
+					return
+				}
+				z.FreshVersions[za0006] = Version(zb0009)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.ImportRun)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ImportRun")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportFence")
+				return
+			}
+			z.ImportFence = ImportFence(zb0010)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportCounts")
+			return
+		}
+		for zb0011 > 0 {
+			z.ImportCounts.StoredCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportCounts", "StoredCount")
+				return
+			}
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			z.ImportCounts.CreatedCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportCounts", "CreatedCount")
+				return
+			}
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			z.ImportCounts.OverwrittenCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportCounts", "OverwrittenCount")
+				return
+			}
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			for ; zb0011 > 0; zb0011-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsSalvage, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSalvage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostRanges")
+			return
+		}
+		if cap(z.LostRanges) >= int(zb0012) {
+			z.LostRanges = (z.LostRanges)[:zb0012]
+		} else {
+			z.LostRanges = make([]KeyRange, zb0012)
+		}
+		for za0008 := range z.LostRanges {
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostRanges", za0008)
+				return
+			}
+			for zb0013 > 0 {
+				z.LostRanges[za0008].Start, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostRanges", za0008, "Start")
+					return
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
+				z.LostRanges[za0008].End, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostRanges", za0008, "End")
+					return
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
+				for ; zb0013 > 0; zb0013-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MergedSeedPrefixes")
+			return
+		}
+		if cap(z.MergedSeedPrefixes) >= int(zb0014) {
+			z.MergedSeedPrefixes = (z.MergedSeedPrefixes)[:zb0014]
+		} else {
+			z.MergedSeedPrefixes = make([]uint64, zb0014)
+		}
+		for za0009 := range z.MergedSeedPrefixes {
+			z.MergedSeedPrefixes[za0009], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MergedSeedPrefixes", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0015 uint32
+		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportedRecords")
+			return
+		}
+		if cap(z.ImportedRecords) >= int(zb0015) {
+			z.ImportedRecords = (z.ImportedRecords)[:zb0015]
+		} else {
+			z.ImportedRecords = make([]Record, zb0015)
+		}
+		for za0010 := range z.ImportedRecords {
+			bts, err = z.ImportedRecords[za0010].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportedRecords", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ImportedSegment = nil
+		} else {
+			if z.ImportedSegment == nil {
+				z.ImportedSegment = new(Segment)
+			}
+			bts, err = z.ImportedSegment.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportedSegment")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0016 uint32
+		zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InlineVersions")
+			return
+		}
+		if cap(z.InlineVersions) >= int(zb0016) {
+			z.InlineVersions = (z.InlineVersions)[:zb0016]
+		} else {
+			z.InlineVersions = make([]Version, zb0016)
+		}
+		for za0011 := range z.InlineVersions {
+			{
+				var zb0017 uint64
+				zb0017, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "InlineVersions", za0011)
+					return
+				}
+				z.InlineVersions[za0011] = Version(zb0017)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Swap) Msgsize() (s int) {
+	s = 3 + msgp.ArrayHeaderSize + (len(z.OldSeeds) * (16 * (msgp.ByteSize))) + msgp.ArrayHeaderSize
+	for za0003 := range z.NewPages {
+		s += z.NewPages[za0003].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportedKeys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FreshVersions) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0008 := range z.LostRanges {
+		s += 1 + msgp.StringPrefixSize + len(z.LostRanges[za0008].Start) + msgp.StringPrefixSize + len(z.LostRanges[za0008].End)
+	}
+	s += msgp.ArrayHeaderSize + (len(z.MergedSeedPrefixes) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0010 := range z.ImportedRecords {
+		s += z.ImportedRecords[za0010].Msgsize()
+	}
+	if z.ImportedSegment == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ImportedSegment.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.InlineVersions) * (msgp.Uint64Size))
+	return
+}
+
 // marshal24Fields omits any later fields
 func (z *Token) marshal24Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
