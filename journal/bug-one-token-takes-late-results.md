@@ -1,11 +1,13 @@
-# One token can take all room for late results
+# One token could take all room for late results
 
-Open. Found by an independent test of the core: `one_token_takes_all_late_results`.
+**Found by** an independent test of the core: `one_token_takes_all_late_results`.
 
-**Symptom.** One token writes with IDs that are 4 minutes old until `shard-full`. Another token's writes with such IDs then get that error too. Current IDs are saved.
+**Symptom.** One token wrote with IDs that were 4 minutes old until `shard-full`. Another token's writes with such IDs then got that error too. Current IDs were saved.
 
 **Cause.** Late results may take half of the limit, and the tokens' quota charges only the usage above that half.
 
-**Left to try.** A second quota for late results. That changes the state, and so the format. No fix has been tried.
+**Fix.** From format 8 on, the late results have a [quota](token-quotas.md) of their own, with the same rule.
 
-**Test.** The expected failure `TestOneTokenLeavesRoomForLateResults`.
+**Cost.** One token gets 3/8 of a shard's result limit for late results, instead of half.
+
+**Test.** `TestOneTokenLeavesRoomForLateResults`.

@@ -25,13 +25,18 @@ func fillWithResults(t *testing.T, state *State, idTime wire.Timestamp, isIDOld 
 
 func TestOneTokenLeavesRoomForLateResults(t *testing.T) {
 	state, idTime := NewGenesisState(1, nil, 0, 0), wire.Timestamp(0).Add(time.Minute)
+	state.Metadata.Format = wire.SafetyFormat
 	fillWithResults(t, state, idTime, true)
-	write := &wire.Write{ID: wire.WriteID{}.WithTimestamp(idTime), Record: wire.Record{Key: "b"}, IsIDOld: true}
-	var violation error
-	if status := applyCommand(state, &wire.Command{Body: write, Token: 2, ResultLimit: lateResultTestLimit}).Status; status != wire.StatusApplied {
-		violation = fmt.Errorf("the write of another token has status %d, expected %d", status, wire.StatusApplied)
+	state, err := LoadState(state.Clone().GetSnapshot())
+	if err != nil {
+		t.Fatal(err)
 	}
-	knownbug.ExpectFailure(t, "bug-one-token-takes-late-results", violation)
+	for token, expected := range map[wire.TokenTag]wire.Status{1: wire.StatusFull, 2: wire.StatusApplied} {
+		write := &wire.Write{ID: wire.WriteID{}.WithTimestamp(idTime), Record: wire.Record{Key: fmt.Sprint("b", token)}, IsIDOld: true}
+		if status := applyCommand(state, &wire.Command{Body: write, Token: token, ResultLimit: lateResultTestLimit}).Status; status != expected {
+			t.Errorf("the write of token %d has status %d, expected %d", token, status, expected)
+		}
+	}
 }
 
 func TestFullShardKeepsAFailedOutcomeFor15Minutes(t *testing.T) {

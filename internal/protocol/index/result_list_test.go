@@ -26,7 +26,7 @@ func compareRecordID(record wire.WriteRecord, id wire.WriteID) int {
 }
 
 func TestResultTableEqualsASortedSlice(t *testing.T) {
-	random, table := rand.New(rand.NewPCG(1, 2)), newResultTable(nil)
+	random, table := rand.New(rand.NewPCG(1, 2)), newResultTable(nil, nil)
 	var expected, clonedRecords []wire.WriteRecord
 	clone := table.Clone()
 	for step := range 40_000 {
@@ -87,7 +87,7 @@ func requireRecords(t *testing.T, random *rand.Rand, table *ResultTable, expecte
 	if id := table.FindNewestID(rank, start.GetTimestamp()); id != expectedID {
 		t.Fatalf("FindNewestID(%d) returned %x, expected %x", rank, id, expectedID)
 	}
-	loaded, parts := newResultTable(nil), slices.Collect(slices.Chunk(expected, 300))
+	loaded, parts := newResultTable(nil, nil), slices.Collect(slices.Chunk(expected, 300))
 	for _, part := range random.Perm(len(parts)) {
 		loaded.LoadRecords(parts[part])
 	}
@@ -107,7 +107,7 @@ func measureHeapSize() int {
 func TestResultTakesAtMost32Bytes(t *testing.T) {
 	const count, maxSize = 200_000, 32
 	for _, isMixed := range []bool{false, true} {
-		random, table, previousSize := rand.New(rand.NewPCG(1, 2)), newResultTable(nil), measureHeapSize()
+		random, table, previousSize := rand.New(rand.NewPCG(1, 2)), newResultTable(nil, nil), measureHeapSize()
 		for index := range count {
 			record := drawWriteRecord(random, index)
 			// A failed write has no version, and the results of key markers are deleted.

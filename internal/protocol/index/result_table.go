@@ -12,7 +12,8 @@ import (
 // Its size is bounded because a command asks HasRoom before it adds a result.
 type ResultTable struct {
 	records resultList
-	quota   quota
+	// lateQuota shares the limit of the late results.
+	quota, lateQuota quota
 	// limit is the ResultLimit of the last command. It is not part of a snapshot.
 	limit int
 	// hashSum is the sum of hashItem over records, and lateCount the number of those with IsLate.
@@ -23,13 +24,13 @@ type ResultTable struct {
 	hasher       itemHasher
 }
 
-func newResultTable(charges []wire.Charge) ResultTable {
-	return ResultTable{records: newResultList(), quota: charges}
+func newResultTable(charges, lateCharges []wire.Charge) ResultTable {
+	return ResultTable{records: newResultList(), quota: charges, lateQuota: lateCharges}
 }
 
 // Clone returns an independent copy in constant time.
 func (t *ResultTable) Clone() ResultTable {
-	return ResultTable{records: t.records.clone(), quota: t.quota, limit: t.limit, hashSum: t.hashSum, lateCount: t.lateCount}
+	return ResultTable{records: t.records.clone(), quota: t.quota, lateQuota: t.lateQuota, limit: t.limit, hashSum: t.hashSum, lateCount: t.lateCount}
 }
 
 // updateTotals takes a sign of 1 for an added record, and -1 for a removed one.
@@ -135,7 +136,12 @@ func (t *ResultTable) HasRoom(token wire.TokenTag) bool {
 // HasRoomForWrite is HasRoom for the result of a write ID. Late results last up to twice as long, so they may take only
 // half of the limit. Other results do not count toward that half, or a busy shard would refuse every late retry.
 func (t *ResultTable) HasRoomForWrite(token wire.TokenTag, isLate bool) bool {
-	return t.HasRoom(token) && (!isLate || t.lateCount < t.GetLimit()/2)
+	return t.HasRoom(token) && (!isLate || t.lateQuota.hasRoom(token, t.lateCount, t.GetLimit()/2))
+}
+
+// ChargeLateResult charges token with the late result that was stored last.
+func (t *ResultTable) ChargeLateResult(token wire.TokenTag) {
+	t.lateQuota = t.lateQuota.addCharge(token, t.lateCount-1, t.lateCount, t.GetLimit()/2)
 }
 
 // ChargeToken charges token with the growth from oldCount results.

@@ -50,7 +50,7 @@ func TestHashSumDependsOnlyOnTheCurrentResults(t *testing.T) {
 	newRecord := func(timestamp wire.Timestamp, version wire.Version) wire.WriteRecord {
 		return wire.WriteRecord{ID: wire.WriteID{}.WithTimestamp(timestamp), Version: version}
 	}
-	table, expected := newResultTable(nil), newResultTable(nil)
+	table, expected := newResultTable(nil, nil), newResultTable(nil, nil)
 	for timestamp := range wire.Timestamp(4) {
 		table.StoreRecord(newRecord(timestamp, 1))
 	}

@@ -87,7 +87,7 @@ func newState(snapshot *wire.State) *State {
 		imports:       newImportTable(snapshot.Imports),
 		changes:       newChangeLog(snapshot),
 		recent:        newRecordTable(),
-		results:       newResultTable(snapshot.ResultCharges),
+		results:       newResultTable(snapshot.ResultCharges, snapshot.LateResultCharges),
 	}
 	for index := range snapshot.Pages {
 		state.storePage(&snapshot.Pages[index])
@@ -110,7 +110,7 @@ func (s *State) GetHeader() *wire.State {
 	return &wire.State{
 		Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Metadata: s.Metadata, Watermark: s.Watermark,
 		ResultCharges: s.results.GetCharges(), RecentCharges: s.recentQuota, Imports: s.imports.GetHeader(), Salvage: s.salvage,
-		LegacyImports: s.legacyImports.GetEncodedTable(), ChangeSequence: s.changes.sequence,
+		LegacyImports: s.legacyImports.GetEncodedTable(), ChangeSequence: s.changes.sequence, LateResultCharges: s.results.lateQuota,
 	}
 }
 

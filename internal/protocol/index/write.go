@@ -106,7 +106,7 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 	s.postponeCatchUp(write.RetainedUntil)
 	recorded := newWriteResult(write.ID, record.Key, write.IDScope, write.IsIDOld)
 	recorded.Fingerprint, recorded.Status, recorded.Version = write.Fingerprint, result.Status, result.Version
-	s.recordResult(recorded)
+	s.recordWriteResult(recorded, token)
 	return result
 }
 

@@ -32,6 +32,13 @@ func (s *State) recordResult(record wire.WriteRecord) wire.Result {
 	return getResult(record)
 }
 
+// recordWriteResult takes the result of a command of token, for which HasRoomForWrite holds.
+func (s *State) recordWriteResult(record wire.WriteRecord, token wire.TokenTag) {
+	if s.recordResult(record); record.IsLate && token != 0 && s.Metadata.Format >= wire.SafetyFormat {
+		s.results.ChargeLateResult(token)
+	}
+}
+
 func getResult(record wire.WriteRecord) wire.Result {
 	return wire.Result{Status: record.Status, Version: record.Version}
 }
@@ -106,7 +113,7 @@ func (s *State) applyCancel(cancel *wire.Cancel, token wire.TokenTag) wire.Resul
 	case hasRoom:
 		record := newWriteResult(cancel.ID, cancel.Key, cancel.IDScope, cancel.IsIDOld)
 		record.Status = status
-		s.recordResult(record)
+		s.recordWriteResult(record, token)
 	case isOldWrite && status == wire.StatusCancelled:
 		s.Metadata.CancelledIDTime = max(s.Metadata.CancelledIDTime, timestamp+1)
 	default:

@@ -3133,6 +3133,925 @@ func (z *ShardStatus) Msgsize() (s int) {
 	return
 }
 
+// marshal24Fields omits any later fields
+func (z *State) marshal24Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
+	o = msgp.AppendUint16(o, uint16(z.Shard))
+	o = msgp.AppendUint64(o, uint64(z.Epoch))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Applied.Term)
+	o = msgp.AppendUint64(o, z.Applied.Index)
+	o, err = z.Metadata.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Metadata")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Watermark))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
+	for za0001 := range z.Pages {
+		o, err = z.Pages[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pages", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Recent)))
+	for za0002 := range z.Recent {
+		o, err = z.Recent[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recent", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
+	for za0003 := range z.Results {
+		o, err = z.Results[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Results", za0003)
+			return
+		}
+	}
+	if z.Successor == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Successor.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Successor")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CopySequences)))
+	for za0004 := range z.CopySequences {
+		o = msgp.AppendUint64(o, z.CopySequences[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ResultCharges)))
+	for za0005 := range z.ResultCharges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.ResultCharges[za0005].Token))
+		o = msgp.AppendUint32(o, z.ResultCharges[za0005].Amount)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RecentCharges)))
+	for za0006 := range z.RecentCharges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.RecentCharges[za0006].Token))
+		o = msgp.AppendUint32(o, z.RecentCharges[za0006].Amount)
+	}
+	o = msgp.AppendUint32(o, z.PieceCount)
+	if z.Imports == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Imports.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Imports")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tombstones)))
+	for za0007 := range z.Tombstones {
+		o, err = z.Tombstones[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tombstones", za0007)
+			return
+		}
+	}
+	if z.Salvage == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Salvage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Salvage")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.TermEnds)))
+	for za0008 := range z.TermEnds {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.TermEnds[za0008].Term)
+		o = msgp.AppendUint64(o, z.TermEnds[za0008].Index)
+	}
+	o = msgp.AppendBytes(o, z.LegacyImports)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LegacyTombstones)))
+	for za0009 := range z.LegacyTombstones {
+		o, err = z.LegacyTombstones[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LegacyTombstones", za0009)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.ChangeSequence)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
+	for za0010 := range z.Segments {
+		o, err = z.Segments[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Segments", za0010)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+	for za0011 := range z.Changes {
+		o, err = z.Changes[za0011].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes", za0011)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ChangedKeys)))
+	for za0012 := range z.ChangedKeys {
+		o, err = z.ChangedKeys[za0012].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ChangedKeys", za0012)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LateResultCharges)))
+	for za0013 := range z.LateResultCharges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.LateResultCharges[za0013].Token))
+		o = msgp.AppendUint32(o, z.LateResultCharges[za0013].Amount)
+	}
+	return
+}
+
+// marshal23Fields omits any later fields
+func (z *State) marshal23Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
+	o = msgp.AppendUint16(o, uint16(z.Shard))
+	o = msgp.AppendUint64(o, uint64(z.Epoch))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Applied.Term)
+	o = msgp.AppendUint64(o, z.Applied.Index)
+	o, err = z.Metadata.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Metadata")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Watermark))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
+	for za0001 := range z.Pages {
+		o, err = z.Pages[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pages", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Recent)))
+	for za0002 := range z.Recent {
+		o, err = z.Recent[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recent", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
+	for za0003 := range z.Results {
+		o, err = z.Results[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Results", za0003)
+			return
+		}
+	}
+	if z.Successor == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Successor.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Successor")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CopySequences)))
+	for za0004 := range z.CopySequences {
+		o = msgp.AppendUint64(o, z.CopySequences[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ResultCharges)))
+	for za0005 := range z.ResultCharges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.ResultCharges[za0005].Token))
+		o = msgp.AppendUint32(o, z.ResultCharges[za0005].Amount)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RecentCharges)))
+	for za0006 := range z.RecentCharges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.RecentCharges[za0006].Token))
+		o = msgp.AppendUint32(o, z.RecentCharges[za0006].Amount)
+	}
+	o = msgp.AppendUint32(o, z.PieceCount)
+	if z.Imports == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Imports.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Imports")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tombstones)))
+	for za0007 := range z.Tombstones {
+		o, err = z.Tombstones[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tombstones", za0007)
+			return
+		}
+	}
+	if z.Salvage == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Salvage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Salvage")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.TermEnds)))
+	for za0008 := range z.TermEnds {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.TermEnds[za0008].Term)
+		o = msgp.AppendUint64(o, z.TermEnds[za0008].Index)
+	}
+	o = msgp.AppendBytes(o, z.LegacyImports)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LegacyTombstones)))
+	for za0009 := range z.LegacyTombstones {
+		o, err = z.LegacyTombstones[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LegacyTombstones", za0009)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.ChangeSequence)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
+	for za0010 := range z.Segments {
+		o, err = z.Segments[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Segments", za0010)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+	for za0011 := range z.Changes {
+		o, err = z.Changes[za0011].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes", za0011)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ChangedKeys)))
+	for za0012 := range z.ChangedKeys {
+		o, err = z.ChangedKeys[za0012].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ChangedKeys", za0012)
+			return
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *State) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case len(z.LateResultCharges) > 0:
+		return z.marshal24Fields(b)
+	default:
+		return z.marshal23Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.LateResultCharges)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = Epoch(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		for zb0004 > 0 {
+			z.Applied.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Applied", "Term")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Applied.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Applied", "Index")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Metadata.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Metadata")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watermark")
+				return
+			}
+			z.Watermark = Epoch(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pages")
+			return
+		}
+		if cap(z.Pages) >= int(zb0006) {
+			z.Pages = (z.Pages)[:zb0006]
+		} else {
+			z.Pages = make([]Page, zb0006)
+		}
+		for za0001 := range z.Pages {
+			bts, err = z.Pages[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pages", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recent")
+			return
+		}
+		if cap(z.Recent) >= int(zb0007) {
+			z.Recent = (z.Recent)[:zb0007]
+		} else {
+			z.Recent = make([]Record, zb0007)
+		}
+		for za0002 := range z.Recent {
+			bts, err = z.Recent[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recent", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Results")
+			return
+		}
+		if cap(z.Results) >= int(zb0008) {
+			z.Results = (z.Results)[:zb0008]
+		} else {
+			z.Results = make([]WriteRecord, zb0008)
+		}
+		for za0003 := range z.Results {
+			bts, err = z.Results[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Results", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Successor = nil
+		} else {
+			if z.Successor == nil {
+				z.Successor = new(Descriptor)
+			}
+			bts, err = z.Successor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Successor")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopySequences")
+			return
+		}
+		if cap(z.CopySequences) >= int(zb0009) {
+			z.CopySequences = (z.CopySequences)[:zb0009]
+		} else {
+			z.CopySequences = make([]uint64, zb0009)
+		}
+		for za0004 := range z.CopySequences {
+			z.CopySequences[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopySequences", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ResultCharges")
+			return
+		}
+		if cap(z.ResultCharges) >= int(zb0010) {
+			z.ResultCharges = (z.ResultCharges)[:zb0010]
+		} else {
+			z.ResultCharges = make([]Charge, zb0010)
+		}
+		for za0005 := range z.ResultCharges {
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ResultCharges", za0005)
+				return
+			}
+			for zb0011 > 0 {
+				{
+					var zb0012 uint64
+					zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ResultCharges", za0005, "Token")
+						return
+					}
+					z.ResultCharges[za0005].Token = TokenTag(zb0012)
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				z.ResultCharges[za0005].Amount, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ResultCharges", za0005, "Amount")
+					return
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				for ; zb0011 > 0; zb0011-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecentCharges")
+			return
+		}
+		if cap(z.RecentCharges) >= int(zb0013) {
+			z.RecentCharges = (z.RecentCharges)[:zb0013]
+		} else {
+			z.RecentCharges = make([]Charge, zb0013)
+		}
+		for za0006 := range z.RecentCharges {
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecentCharges", za0006)
+				return
+			}
+			for zb0014 > 0 {
+				{
+					var zb0015 uint64
+					zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RecentCharges", za0006, "Token")
+						return
+					}
+					z.RecentCharges[za0006].Token = TokenTag(zb0015)
+				}
+				if zb0014--; zb0014 == 0 {
+					break
+				}
+				z.RecentCharges[za0006].Amount, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RecentCharges", za0006, "Amount")
+					return
+				}
+				if zb0014--; zb0014 == 0 {
+					break
+				}
+				for ; zb0014 > 0; zb0014-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PieceCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PieceCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Imports = nil
+		} else {
+			if z.Imports == nil {
+				z.Imports = new(ImportTable)
+			}
+			bts, err = z.Imports.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Imports")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0016 uint32
+		zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tombstones")
+			return
+		}
+		if cap(z.Tombstones) >= int(zb0016) {
+			z.Tombstones = (z.Tombstones)[:zb0016]
+		} else {
+			z.Tombstones = make([]Record, zb0016)
+		}
+		for za0007 := range z.Tombstones {
+			bts, err = z.Tombstones[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tombstones", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Salvage = nil
+		} else {
+			if z.Salvage == nil {
+				z.Salvage = new(Salvage)
+			}
+			bts, err = z.Salvage.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Salvage")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0017 uint32
+		zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TermEnds")
+			return
+		}
+		if cap(z.TermEnds) >= int(zb0017) {
+			z.TermEnds = (z.TermEnds)[:zb0017]
+		} else {
+			z.TermEnds = make([]Position, zb0017)
+		}
+		for za0008 := range z.TermEnds {
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TermEnds", za0008)
+				return
+			}
+			for zb0018 > 0 {
+				z.TermEnds[za0008].Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TermEnds", za0008, "Term")
+					return
+				}
+				if zb0018--; zb0018 == 0 {
+					break
+				}
+				z.TermEnds[za0008].Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TermEnds", za0008, "Index")
+					return
+				}
+				if zb0018--; zb0018 == 0 {
+					break
+				}
+				for ; zb0018 > 0; zb0018-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LegacyImports, bts, err = msgp.ReadBytesBytes(bts, z.LegacyImports)
+		if err != nil {
+			err = msgp.WrapError(err, "LegacyImports")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0019 uint32
+		zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LegacyTombstones")
+			return
+		}
+		if cap(z.LegacyTombstones) >= int(zb0019) {
+			z.LegacyTombstones = (z.LegacyTombstones)[:zb0019]
+		} else {
+			z.LegacyTombstones = make([]Record, zb0019)
+		}
+		for za0009 := range z.LegacyTombstones {
+			bts, err = z.LegacyTombstones[za0009].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LegacyTombstones", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ChangeSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChangeSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0020 uint32
+		zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Segments")
+			return
+		}
+		if cap(z.Segments) >= int(zb0020) {
+			z.Segments = (z.Segments)[:zb0020]
+		} else {
+			z.Segments = make([]Segment, zb0020)
+		}
+		for za0010 := range z.Segments {
+			bts, err = z.Segments[za0010].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Segments", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0021 uint32
+		zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changes")
+			return
+		}
+		if cap(z.Changes) >= int(zb0021) {
+			z.Changes = (z.Changes)[:zb0021]
+		} else {
+			z.Changes = make([]Change, zb0021)
+		}
+		for za0011 := range z.Changes {
+			bts, err = z.Changes[za0011].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes", za0011)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0022 uint32
+		zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChangedKeys")
+			return
+		}
+		if cap(z.ChangedKeys) >= int(zb0022) {
+			z.ChangedKeys = (z.ChangedKeys)[:zb0022]
+		} else {
+			z.ChangedKeys = make([]ChangedKey, zb0022)
+		}
+		for za0012 := range z.ChangedKeys {
+			bts, err = z.ChangedKeys[za0012].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ChangedKeys", za0012)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0023 uint32
+		zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LateResultCharges")
+			return
+		}
+		if cap(z.LateResultCharges) >= int(zb0023) {
+			z.LateResultCharges = (z.LateResultCharges)[:zb0023]
+		} else {
+			z.LateResultCharges = make([]Charge, zb0023)
+		}
+		for za0013 := range z.LateResultCharges {
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LateResultCharges", za0013)
+				return
+			}
+			for zb0024 > 0 {
+				{
+					var zb0025 uint64
+					zb0025, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "LateResultCharges", za0013, "Token")
+						return
+					}
+					z.LateResultCharges[za0013].Token = TokenTag(zb0025)
+				}
+				if zb0024--; zb0024 == 0 {
+					break
+				}
+				z.LateResultCharges[za0013].Amount, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LateResultCharges", za0013, "Amount")
+					return
+				}
+				if zb0024--; zb0024 == 0 {
+					break
+				}
+				for ; zb0024 > 0; zb0024-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *State) Msgsize() (s int) {
+	s = 3 + msgp.Uint16Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Metadata.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Pages {
+		s += z.Pages[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Recent {
+		s += z.Recent[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Results {
+		s += z.Results[za0003].Msgsize()
+	}
+	if z.Successor == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Successor.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.CopySequences) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.ResultCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.RecentCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.Uint32Size
+	if z.Imports == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Imports.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0007 := range z.Tombstones {
+		s += z.Tombstones[za0007].Msgsize()
+	}
+	if z.Salvage == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Salvage.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.TermEnds) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BytesPrefixSize + len(z.LegacyImports) + msgp.ArrayHeaderSize
+	for za0009 := range z.LegacyTombstones {
+		s += z.LegacyTombstones[za0009].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0010 := range z.Segments {
+		s += z.Segments[za0010].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0011 := range z.Changes {
+		s += z.Changes[za0011].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0012 := range z.ChangedKeys {
+		s += z.ChangedKeys[za0012].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.LateResultCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size))
+	return
+}
+
 // marshal6Fields omits any later fields
 func (z *Succession) marshal6Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())

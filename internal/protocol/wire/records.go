@@ -165,4 +165,6 @@ type State struct {
 	Segments       []Segment
 	Changes        []Change
 	ChangedKeys    []ChangedKey
+	// LateResultCharges is ResultCharges for the late results and their own limit.
+	LateResultCharges []Charge `format:"8"`
 }
