@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
 // smallMemoryLimit gives a shard a limit of 65,536 results.
@@ -16,6 +18,17 @@ const smallMemoryLimit = 65_536*index.ResultMemorySize*8/3 + 1
 
 // startShiftedFixture returns 3 nodes whose data shard has 30,000 results, with the timestamps that getTimestamp returns.
 func startShiftedFixture(t *testing.T, memoryLimit int64, floorLag time.Duration, getTimestamp func(wire.WriteID) wire.Timestamp) *fixture {
+	return startFixture(t, newShiftedConfig(t, memoryLimit, floorLag, getTimestamp))
+}
+
+// startJumpedFixture returns a cluster of the newest format, whose results are offset from the present and nearly fill half of the limit.
+func startJumpedFixture(t *testing.T, offset time.Duration) *fixture {
+	config := newShiftedConfig(t, smallMemoryLimit, 0, func(id wire.WriteID) wire.Timestamp { return id.GetIntervalEnd().Add(offset) })
+	config.Settings.Format = wire.FormatVersion
+	return startFixture(t, config)
+}
+
+func newShiftedConfig(t *testing.T, memoryLimit int64, floorLag time.Duration, getTimestamp func(wire.WriteID) wire.Timestamp) sim.Config {
 	config := newLargeStateConfig(t, 3, 30_000, 0, func(snapshot *wire.State) {
 		snapshot.Metadata.WriteIDTime = snapshot.Metadata.WriteIDTime.Add(-floorLag)
 		for index, result := range snapshot.Results {
@@ -24,7 +37,7 @@ func startShiftedFixture(t *testing.T, memoryLimit int64, floorLag time.Duration
 		slices.SortFunc(snapshot.Results, func(first, second wire.WriteRecord) int { return slices.Compare(first.ID[:], second.ID[:]) })
 	})
 	config.NodeCount, config.MemoryLimit = 3, memoryLimit
-	return startFixture(t, config)
+	return config
 }
 
 func (f *fixture) stepEveryClock(step time.Duration, restartsNodes bool) {
@@ -95,7 +108,7 @@ func TestResultOfAnIDFromBeforeAnOutageLastsFifteenMinutes(t *testing.T) {
 
 func TestWritesResumeAfterAClockJumpThatFilledAShard(t *testing.T) {
 	const jump = 24 * time.Hour
-	f := startShiftedFixture(t, smallMemoryLimit, 0, func(id wire.WriteID) wire.Timestamp { return id.GetIntervalEnd().Add(jump) })
+	f := startJumpedFixture(t, jump)
 	f.stepEveryClock(jump, false)
 	f.RunFor(10 * time.Second)
 	_, err := f.sendWithoutID(0)
@@ -103,7 +116,39 @@ func TestWritesResumeAfterAClockJumpThatFilledAShard(t *testing.T) {
 	f.RunFor(time.Minute)
 	f.stepEveryClock(-jump, false)
 	f.RunFor(time.Minute)
-	_, err = f.Put(0, 1, inlineSize)
-	f.require(f.getStatus().ExpiresCurrentIDs == (err != nil), "the status does not match the write's error %v", err)
+	f.saveVia(0, f.NewPut(1, inlineSize))
+	f.saveVia(0, f.NewPut(2, objectSize))
+	f.require(!f.getStatus().ExpiresCurrentIDs && f.getStatus().ResultCount == 2, "the status is %+v", f.getStatus())
+	f.RunFor(index.DefaultResultRetention)
+	_, err = f.sendWithoutID(0)
+	f.require(err == nil, "after the retention, a write without an ID returned %v", err)
+}
+
+// The writer's clock jumps too, and the shard evicts its result before the clocks are corrected.
+func TestWriteOfAClockJumpStaysExpiredWhenItsTimeComes(t *testing.T) {
+	const jump = 24 * time.Hour
+	f := startJumpedFixture(t, jump)
+	f.stepEveryClock(jump, false)
+	f.RunFor(10 * time.Second)
+	write := f.NewPut(0, inlineSize)
+	write.Request.ID = write.Request.ID.WithTimestamp(wire.NewTimestamp(f.GetWallTime().Add(jump)))
+	f.saveVia(0, write)
+	f.RunFor(time.Hour)
+	f.stepEveryClock(-jump, false)
+	f.RunFor(time.Minute)
+	later := f.saveVia(0, f.NewPut(0, inlineSize))
+
+	// This step stands for the time that passes until the ID is current.
+	step := write.Request.ID.GetTimestamp().ToTime().Sub(f.GetWallTime()) - time.Minute
+	f.stepEveryClock(step, true)
+	f.RunFor(30 * time.Second)
+	err := f.sendUnrecordedWrite(0, write)
+	f.require(errors.Is(err, api.ErrWriteIDExpired), "a copy of the write returned %v", err)
+	f.requireValue(0, 0, later)
+	f.require(f.sendUnrecordedWrite(0, f.newPutWithoutID(1)) == nil, "a write without an ID failed")
+	current := f.NewPut(2, inlineSize)
+	current.Request.ID = current.Request.ID.WithTimestamp(wire.NewTimestamp(f.GetWallTime().Add(step)))
+	err = f.sendUnrecordedWrite(0, current)
+	f.DiscardHistory()
 	knownbug.ExpectFailure(t, "bug-clock-jump-with-derived-ids", err)
 }

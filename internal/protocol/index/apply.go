@@ -56,6 +56,7 @@ func (s *State) Apply(entry wire.Entry) (effect Effect, err error) {
 // applyCommand has a case for every wire.CommandKind.
 func (s *State) applyCommand(command *wire.Command) Effect {
 	effect, resultCount, recentSize := Effect{Nonce: command.Nonce}, s.results.GetCount(), s.recent.GetSize()
+	s.recordIDTimes(command)
 	s.results.SetLimit(int(command.ResultLimit))
 	s.storeCopySequences(command.CopySequences...)
 	switch body := command.Body.(type) {

@@ -43,7 +43,10 @@ func (s *State) GetOldestFreshRecords(firstVersion wire.Version, size int) (olde
 // applyValueOffload records its result, because a duplicate could not tell a reference that it never stored, which is
 // garbage, from one that has since moved to a page.
 func (s *State) applyValueOffload(offload *wire.ValueOffload, effect *Effect) wire.Result {
-	if recorded, isRecorded := s.findResult(offload.ID); isRecorded {
+	if offload.CorrectionEpoch != s.Metadata.CorrectionEpoch {
+		return wire.Result{Status: wire.StatusIDExpired}
+	}
+	if recorded, isRecorded := s.findInternalResult(offload.ID); isRecorded {
 		return getResult(recorded)
 	}
 	hasCurrentRoster := offload.CatalogVersion >= s.Metadata.CatalogVersion

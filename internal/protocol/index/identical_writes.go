@@ -60,10 +60,13 @@ func mayBeSameRequest(write, other *wire.Write) bool {
 }
 
 // findIdenticalWrite returns the result of a request of which write may be a copy, or the original. The result is
-// expired if a reset may have lost one.
+// expired if a reset or a correction of the write ID floor may have lost one.
 func (s *State) findIdenticalWrite(write *wire.Write) (identical wire.WriteRecord, isFound bool) {
 	if !write.ID.IsDerived() {
 		return identical, false
+	}
+	if s.mayPrecedeCorrection(write) {
+		return wire.WriteRecord{Status: wire.StatusIDExpired}, true
 	}
 	identical, isFound = s.findIdenticalResult(applyIDScope(write.ID, write.Record.Key, write.IDScope))
 	if !isFound && write.ID.GetTimestamp() < s.Metadata.DerivedIDTime {

@@ -17,7 +17,7 @@ const (
 // updateAttemptCounts does nothing if id has expired.
 func (s *State) updateAttemptCounts(id wire.WriteID, update func(*wire.WriteRecord)) {
 	id = scopeWriteID(id, countsScope)
-	record, _ := s.findResult(id)
+	record, _ := s.findInternalResult(id)
 	if record.Status == wire.StatusIDExpired {
 		return
 	}
@@ -69,7 +69,7 @@ func (s *State) hasLaterAttempt(command *wire.ImportCommand) bool {
 	timestamp := command.ID.GetTimestamp()
 	for next := s.findNextResultTime(timestamp); command.AttemptDigest != 0 && next != 0; {
 		markerID := getAttemptMarkerID(command.AttemptDigest, next-1)
-		if marker, _ := s.findResult(scopeWriteID(markerID, countsScope)); marker.Version > wire.Version(timestamp) {
+		if marker, _ := s.findInternalResult(scopeWriteID(markerID, countsScope)); marker.Version > wire.Version(timestamp) {
 			return true
 		}
 		next = s.findNextResultTime(max(next, markerID.GetTimestamp()))

@@ -14,7 +14,11 @@ func (s *State) applyMetadataUpdate(update wire.MetadataUpdate) {
 	case *wire.Retirement:
 		m.CatalogVersion, m.IsRetired = max(m.CatalogVersion, update.CatalogVersion), true
 	case *wire.WriteIDFloor:
-		s.raiseWriteIDFloor(update.WriteIDTime, false)
+		if update.IsCorrection {
+			s.correctWriteIDFloor(update.WriteIDTime)
+		} else {
+			s.raiseWriteIDFloor(update.WriteIDTime, false)
+		}
 	case *wire.GenesisFloorCorrection:
 		if s.HasGenesisFloor(update.GenesisTime) && update.WriteIDTime < update.GenesisTime {
 			m.WriteIDTime, m.ReplacedWriteIDTime = update.WriteIDTime, update.GenesisTime
@@ -53,6 +57,7 @@ func (s *State) raiseVersion(version wire.Version) {
 // raiseWriteIDFloor deletes the results below floor. A floor that jumps needs retainsDerivedResults.
 func (s *State) raiseWriteIDFloor(floor wire.Timestamp, retainsDerivedResults bool) {
 	if s.Metadata.WriteIDTime = max(s.Metadata.WriteIDTime, floor); retainsDerivedResults {
+		s.recordLostIDTimes()
 		s.renewDerivedResults()
 	}
 	s.results.EvictRecords(s.Metadata.WriteIDTime)

@@ -27,15 +27,16 @@ type State struct {
 	// TermEnds has the last entry of up to maxTermEndCount terms before that of Applied. It is replaced, never modified.
 	TermEnds []wire.Position
 
-	pages         *btree.Map[string, *wire.Page]
-	recent        recordTable
-	results       ResultTable
-	recentQuota   quota
-	copySequences *btree.Map[wire.NodeID, uint64]
-	imports       ImportTable
-	changes       ChangeLog
-	salvage       *wire.Salvage
-	legacyImports legacy.Imports
+	pages                       *btree.Map[string, *wire.Page]
+	recent                      recordTable
+	results                     ResultTable
+	recentQuota                 quota
+	usedIDTimes, expiredIDTimes timeRanges
+	copySequences               *btree.Map[wire.NodeID, uint64]
+	imports                     ImportTable
+	changes                     ChangeLog
+	salvage                     *wire.Salvage
+	legacyImports               legacy.Imports
 	// itemHashSum is the sum of hashItem over pages and copy sequences.
 	itemHashSum uint64
 	itemHasher
@@ -80,14 +81,16 @@ func newState(snapshot *wire.State) *State {
 	state := &State{
 		Shard: snapshot.Shard, Epoch: snapshot.Epoch, Applied: snapshot.Applied, Metadata: snapshot.Metadata,
 		Watermark: snapshot.Watermark, Successor: snapshot.Successor, recentQuota: snapshot.RecentCharges,
-		TermEnds:      snapshot.TermEnds,
-		salvage:       snapshot.Salvage,
-		pages:         new(btree.Map[string, *wire.Page]),
-		copySequences: new(btree.Map[wire.NodeID, uint64]),
-		imports:       newImportTable(snapshot.Imports),
-		changes:       newChangeLog(snapshot),
-		recent:        newRecordTable(),
-		results:       newResultTable(snapshot.ResultCharges, snapshot.LateResultCharges),
+		TermEnds:       snapshot.TermEnds,
+		salvage:        snapshot.Salvage,
+		usedIDTimes:    snapshot.UsedIDTimes,
+		expiredIDTimes: snapshot.ExpiredIDTimes,
+		pages:          new(btree.Map[string, *wire.Page]),
+		copySequences:  new(btree.Map[wire.NodeID, uint64]),
+		imports:        newImportTable(snapshot.Imports),
+		changes:        newChangeLog(snapshot),
+		recent:         newRecordTable(),
+		results:        newResultTable(snapshot.ResultCharges, snapshot.LateResultCharges),
 	}
 	for index := range snapshot.Pages {
 		state.storePage(&snapshot.Pages[index])
@@ -111,6 +114,7 @@ func (s *State) GetHeader() *wire.State {
 		Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Metadata: s.Metadata, Watermark: s.Watermark,
 		ResultCharges: s.results.GetCharges(), RecentCharges: s.recentQuota, Imports: s.imports.GetHeader(), Salvage: s.salvage,
 		LegacyImports: s.legacyImports.GetEncodedTable(), ChangeSequence: s.changes.sequence, LateResultCharges: s.results.lateQuota,
+		UsedIDTimes: s.usedIDTimes, ExpiredIDTimes: s.expiredIDTimes,
 	}
 }
 

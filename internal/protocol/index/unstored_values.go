@@ -32,7 +32,7 @@ func RefersTo(record *wire.Record, value *wire.Reference) bool {
 // HasWriteResult reports that id has a result or has expired, so that no later entry stores a write of key under it.
 func (s *State) HasWriteResult(id wire.WriteID, key string, scope uint64) bool {
 	_, hasResult := s.findFinalResult(id, key, scope)
-	return hasResult
+	return hasResult && s.isAnswerFinal(id)
 }
 
 // GetAdmissionStatus returns the recorded result or the rejection that write would get, or else wire.StatusApplied.

@@ -64,7 +64,7 @@ func (s *State) GetRepeatResult(command *wire.Command) wire.Result {
 	final := command.Body.(*wire.Write)
 	getStatus := func(write wire.Write, token wire.TokenTag) wire.MergedResult {
 		write.Record.Key = final.Record.Key
-		if result, isAdmitted := s.admitWrite(&write, token); !isAdmitted {
+		if result, isAdmitted := s.admitWrite(&write, token); !isAdmitted && s.isAnswerFinal(write.ID) {
 			return result
 		}
 		return wire.MergedResult{Status: wire.StatusOutdated}

@@ -21,6 +21,14 @@ func applyIDScope(id wire.WriteID, key string, scope uint64) wire.WriteID {
 
 // findResult returns the result of an ID that has one or has expired.
 func (s *State) findResult(id wire.WriteID) (recorded wire.WriteRecord, hasResult bool) {
+	if recorded, hasResult = s.findInternalResult(id); !hasResult && s.isExpiredByCorrection(id) {
+		return wire.WriteRecord{Status: wire.StatusIDExpired}, true
+	}
+	return recorded, hasResult
+}
+
+// findInternalResult is findResult for an ID whose time is not that of a client's ID.
+func (s *State) findInternalResult(id wire.WriteID) (recorded wire.WriteRecord, hasResult bool) {
 	if id.GetTimestamp() < s.Metadata.WriteIDTime {
 		return wire.WriteRecord{Status: wire.StatusIDExpired}, true
 	}

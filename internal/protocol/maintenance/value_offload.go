@@ -76,6 +76,7 @@ func (m *Maintainer) runValueOffload(state *index.State, request *wire.ValueOffl
 		done(api.ErrUnavailable)
 		return
 	}
+	offload.CorrectionEpoch = state.Metadata.CorrectionEpoch
 	binary.BigEndian.PutUint64(offload.ID[:], uint64(state.Metadata.WriteIDTime.Add(valueOffloadIDLead))<<16)
 	binary.BigEndian.PutUint64(offload.ID[8:], m.endpoint.Random.Uint64())
 	newOperation := func() pstore.Operation {

@@ -53,7 +53,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		status.Format, status.WriteIDFloor = g.descriptor.GetFormat(), state.Metadata.WriteIDTime
 		status.SegmentCount = state.GetChangeLog().GetSegmentCount()
 		status.SetNextFormatFields(&state.Metadata)
-		status.ExpiresCurrentIDs = status.WriteIDFloor > s.endpoint.GetTimeBounds().Upper.Add(2*wire.MaxClockSkew)
+		status.ExpiresCurrentIDs = state.ExpiresIDsAt(s.endpoint.GetTimeBounds().Upper.Add(2 * wire.MaxClockSkew))
 		status.NewestWriteTime = s.GetNewestWriteTime(state)
 		status.RollbackLimit, status.NeedsSalvage = g.quorums.RollbackLimit, state.NeedsSalvage()
 		status.DivergedEpoch = s.divergences.getUnacknowledgedEpoch(state)

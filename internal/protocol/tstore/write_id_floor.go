@@ -14,6 +14,8 @@ const (
 	minFloorInterval = 500 * time.Millisecond
 	// maxCreationTimeLead is how far the cluster's creation time may be ahead of the members' clocks without a correction.
 	maxCreationTimeLead = time.Minute
+	// A correction refuses writes without an ID for the retention, so a smaller one would prolong their wait.
+	minCorrection = index.DefaultResultRetention
 )
 
 // writeIDFloor makes a leader propose the floor below which its shard evicts results and applies no write ID.
@@ -68,15 +70,27 @@ func (f *writeIDFloor) advanceFloor() {
 	current := f.machine.state.Metadata.WriteIDTime
 	maxFloor := max(current.Add((now-f.changedAt)*5/4), f.getCatchUpFloor())
 	floor := min(clocks[len(clocks)-f.majority].Add(-f.config.ResultRetention), maxFloor)
-	if floor > current {
-		f.repeatAt = now + f.getStepInterval()
-		f.proposals.queueProposal(&wire.Command{Body: &wire.WriteIDFloor{WriteIDTime: floor}}, nil)
-	} else {
+	update := &wire.WriteIDFloor{WriteIDTime: floor}
+	if present := max(clocks[f.majority-1], f.endpoint.GetTimeBounds().Upper); f.needsCorrection(present) {
+		update = &wire.WriteIDFloor{WriteIDTime: present, IsCorrection: true}
+	} else if floor <= current {
 		f.changedAt = now
+		return
 	}
+	f.repeatAt = now + f.getStepInterval()
+	f.proposals.queueProposal(&wire.Command{Body: update}, nil)
 }
 
-// getCatchUpFloor returns how far the write ID floor may advance at once. A floor never returns, so it follows a
+// needsCorrection reports that the floor is far ahead of present, and that a correction would admit the IDs of about that
+// time. After a backward step of the clocks, the IDs that the shard has decided usually rule that out.
+func (f *writeIDFloor) needsCorrection(present wire.Timestamp) bool {
+	state := f.machine.state
+	floor := state.GetCorrectedFloor(present)
+	return floor.Add(minCorrection) < state.Metadata.WriteIDTime && floor.Add(-2*wire.MaxWriteIDLead) < present &&
+		!state.HasGenesisFloor(f.createdAt.Add(-f.config.ResultRetention))
+}
+
+// getCatchUpFloor returns how far the write ID floor may advance at once. A correction of the floor is costly, so it follows a
 // forward step of the cluster time that this process has observed only if the shard would otherwise fill.
 func (f *writeIDFloor) getCatchUpFloor() wire.Timestamp {
 	// A CatchUpTime that is further ahead comes from a wrong clock.

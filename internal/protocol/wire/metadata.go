@@ -15,11 +15,11 @@ type ShardMetadata struct {
 	CatalogVersion Version
 	// Version is the version counter. It is less than the version of every later write.
 	Version Version
-	// WriteIDTime expires the write IDs that are older. Only a GenesisFloorCorrection lowers it.
+	// WriteIDTime expires the write IDs that are older. Only a GenesisFloorCorrection or WriteIDFloor.IsCorrection lowers it.
 	WriteIDTime Timestamp
 	// ReplacedWriteIDTime, unless zero, is the floor that a GenesisFloorCorrection has lowered. There is no second one.
 	ReplacedWriteIDTime Timestamp
-	// CancelledIDTime fails each client's write ID before it that has no result.
+	// CancelledIDTime fails each client's write ID before it that has no result. A correction of WriteIDTime clears it.
 	CancelledIDTime Timestamp
 	// Until the cluster time CatchUpTime, a lagging WriteIDTime advances only gradually. It may decrease.
 	CatchUpTime Timestamp
@@ -35,7 +35,7 @@ type ShardMetadata struct {
 	StrictDerivedIDTime Timestamp
 	// LegacyDerivedIDTime is the time in the newest derived ID of formats 3 to 6 that had a result at the upgrade.
 	LegacyDerivedIDTime Timestamp
-	// KeyMarkerTime is the time in the ID of the newest key marker.
+	// KeyMarkerTime is the time in the ID of the newest key marker. A correction of WriteIDTime clears it.
 	KeyMarkerTime Timestamp
 
 	// DivergedEpoch is the newest epoch in which a node found that replicas of the shard differ. The shard
@@ -45,6 +45,10 @@ type ShardMetadata struct {
 
 	// IsRetired closes the shard to readers permanently, because the cluster's successor may have later values.
 	IsRetired bool
+
+	// CorrectionEpoch is the last epoch in which WriteIDFloor.IsCorrection has lowered WriteIDTime, to CorrectedIDTime.
+	CorrectionEpoch Epoch     `format:"8"`
+	CorrectedIDTime Timestamp `format:"8"`
 }
 
 // MetadataUpdate is a command that changes ShardMetadata, and no record. Its result is always StatusApplied.
@@ -66,6 +70,8 @@ type Retirement struct {
 // WriteIDFloor raises ShardMetadata.WriteIDTime, and deletes the results that are older.
 type WriteIDFloor struct {
 	WriteIDTime Timestamp
+	// IsCorrection instead lowers a floor that wrong clocks have moved into the future, at most to WriteIDTime.
+	IsCorrection bool `format:"8"`
 }
 
 // GenesisFloorCorrection lowers the write ID floor to WriteIDTime, if it has always been GenesisTime.

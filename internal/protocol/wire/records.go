@@ -2,7 +2,7 @@ package wire
 
 import "encoding/binary"
 
-//msgp:vartuple Reference Record Page WriteRecord Position Entry State HardState
+//msgp:vartuple Reference Record Page WriteRecord Position Entry State HardState TimeRange
 
 // Holders lists the nodes that synced a copy, nearest region first, as big-endian 16-bit IDs.
 type Holders string
@@ -167,4 +167,14 @@ type State struct {
 	ChangedKeys    []ChangedKey
 	// LateResultCharges is ResultCharges for the late results and their own limit.
 	LateResultCharges []Charge `format:"8"`
+	// UsedIDTimes covers each client's write ID that a command has named. ExpiredIDTimes is its value at the last
+	// correction of the write ID floor. Those IDs stay expired.
+	UsedIDTimes    []TimeRange `format:"8"`
+	ExpiredIDTimes []TimeRange `format:"8"`
+}
+
+// TimeRange includes Start, and excludes End.
+type TimeRange struct {
+	Start Timestamp
+	End   Timestamp
 }

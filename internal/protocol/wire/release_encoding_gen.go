@@ -2321,8 +2321,35 @@ func (z *Settings) Msgsize() (s int) {
 	return
 }
 
-// MarshalMsg implements msgp.Marshaler
-func (z *ShardMetadata) MarshalMsg(b []byte) (o []byte, err error) {
+// marshal19Fields omits any later fields
+func (z *ShardMetadata) marshal19Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
+	o = msgp.AppendUint8(o, uint8(z.Format))
+	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	o = msgp.AppendUint64(o, uint64(z.Version))
+	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
+	o = msgp.AppendInt64(o, int64(z.ReplacedWriteIDTime))
+	o = msgp.AppendInt64(o, int64(z.CancelledIDTime))
+	o = msgp.AppendInt64(o, int64(z.CatchUpTime))
+	o = msgp.AppendUint32(o, uint32(z.RestoringGeneration))
+	o = msgp.AppendUint32(o, uint32(z.RestoredGeneration))
+	o = msgp.AppendUint64(o, uint64(z.OpeningVersion))
+	o = msgp.AppendInt64(o, int64(z.DerivedIDTime))
+	o = msgp.AppendInt64(o, int64(z.StrictDerivedIDTime))
+	o = msgp.AppendInt64(o, int64(z.LegacyDerivedIDTime))
+	o = msgp.AppendInt64(o, int64(z.KeyMarkerTime))
+	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
+	o = msgp.AppendUint64(o, uint64(z.AcknowledgedEpoch))
+	o = msgp.AppendBool(o, z.IsRetired)
+	o = msgp.AppendUint64(o, uint64(z.CorrectionEpoch))
+	o = msgp.AppendInt64(o, int64(z.CorrectedIDTime))
+	return
+}
+
+// marshal17Fields omits any later fields
+func (z *ShardMetadata) marshal17Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 17
 	o = append(o, 0xdc, 0x0, 0x11)
@@ -2346,8 +2373,20 @@ func (z *ShardMetadata) MarshalMsg(b []byte) (o []byte, err error) {
 	return
 }
 
+// MarshalMsg implements msgp.Marshaler
+func (z *ShardMetadata) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.CorrectionEpoch), !isZero(z.CorrectedIDTime):
+		return z.marshal19Fields(b)
+	default:
+		return z.marshal17Fields(b)
+	}
+}
+
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.CorrectionEpoch)
+	setZero(&z.CorrectedIDTime)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -2555,6 +2594,30 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0018 uint64
+			zb0018, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CorrectionEpoch")
+				return
+			}
+			z.CorrectionEpoch = Epoch(zb0018)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0019 int64
+			zb0019, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CorrectedIDTime")
+				return
+			}
+			z.CorrectedIDTime = Timestamp(zb0019)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2569,7 +2632,7 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardMetadata) Msgsize() (s int) {
-	s = 3 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 3 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
@@ -2893,11 +2956,11 @@ func (z *ShardStatus) Msgsize() (s int) {
 	return
 }
 
-// marshal24Fields omits any later fields
-func (z *State) marshal24Fields(b []byte) (o []byte, err error) {
+// marshal26Fields omits any later fields
+func (z *State) marshal26Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 2
@@ -3035,6 +3098,22 @@ func (z *State) marshal24Fields(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, uint64(z.LateResultCharges[za0013].Token))
 		o = msgp.AppendUint32(o, z.LateResultCharges[za0013].Amount)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UsedIDTimes)))
+	for za0014 := range z.UsedIDTimes {
+		o, err = z.UsedIDTimes[za0014].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "UsedIDTimes", za0014)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ExpiredIDTimes)))
+	for za0015 := range z.ExpiredIDTimes {
+		o, err = z.ExpiredIDTimes[za0015].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiredIDTimes", za0015)
+			return
+		}
 	}
 	return
 }
@@ -3181,8 +3260,8 @@ func (z *State) marshal23Fields(b []byte) (o []byte, err error) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
-	case len(z.LateResultCharges) > 0:
-		return z.marshal24Fields(b)
+	case len(z.LateResultCharges) > 0, len(z.UsedIDTimes) > 0, len(z.ExpiredIDTimes) > 0:
+		return z.marshal26Fields(b)
 	default:
 		return z.marshal23Fields(b)
 	}
@@ -3191,6 +3270,8 @@ func (z *State) MarshalMsg(b []byte) ([]byte, error) {
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.LateResultCharges)
+	setZero(&z.UsedIDTimes)
+	setZero(&z.ExpiredIDTimes)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -3746,6 +3827,48 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0026 uint32
+		zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UsedIDTimes")
+			return
+		}
+		if cap(z.UsedIDTimes) >= int(zb0026) {
+			z.UsedIDTimes = (z.UsedIDTimes)[:zb0026]
+		} else {
+			z.UsedIDTimes = make([]TimeRange, zb0026)
+		}
+		for za0014 := range z.UsedIDTimes {
+			bts, err = z.UsedIDTimes[za0014].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UsedIDTimes", za0014)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0027 uint32
+		zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiredIDTimes")
+			return
+		}
+		if cap(z.ExpiredIDTimes) >= int(zb0027) {
+			z.ExpiredIDTimes = (z.ExpiredIDTimes)[:zb0027]
+		} else {
+			z.ExpiredIDTimes = make([]TimeRange, zb0027)
+		}
+		for za0015 := range z.ExpiredIDTimes {
+			bts, err = z.ExpiredIDTimes[za0015].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiredIDTimes", za0015)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3808,7 +3931,14 @@ func (z *State) Msgsize() (s int) {
 	for za0012 := range z.ChangedKeys {
 		s += z.ChangedKeys[za0012].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.LateResultCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size))
+	s += msgp.ArrayHeaderSize + (len(z.LateResultCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize
+	for za0014 := range z.UsedIDTimes {
+		s += z.UsedIDTimes[za0014].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0015 := range z.ExpiredIDTimes {
+		s += z.ExpiredIDTimes[za0015].Msgsize()
+	}
 	return
 }
 
@@ -4986,6 +5116,138 @@ func (z *UndecidedChange) Msgsize() (s int) {
 	return
 }
 
+// marshal4Fields omits any later fields
+func (z *ValueOffload) marshal4Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0002 := range z.Records {
+		o, err = z.Records[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", za0002)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	o = msgp.AppendUint64(o, uint64(z.CorrectionEpoch))
+	return
+}
+
+// marshal3Fields omits any later fields
+func (z *ValueOffload) marshal3Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0002 := range z.Records {
+		o, err = z.Records[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", za0002)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ValueOffload) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.CorrectionEpoch):
+		return z.marshal4Fields(b)
+	default:
+		return z.marshal3Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ValueOffload) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.CorrectionEpoch)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if cap(z.Records) >= int(zb0002) {
+			z.Records = (z.Records)[:zb0002]
+		} else {
+			z.Records = make([]Record, zb0002)
+		}
+		for za0002 := range z.Records {
+			bts, err = z.Records[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatalogVersion")
+				return
+			}
+			z.CatalogVersion = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CorrectionEpoch")
+				return
+			}
+			z.CorrectionEpoch = Epoch(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ValueOffload) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Records {
+		s += z.Records[za0002].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
 // marshal8Fields omits any later fields
 func (z *ViewRequest) marshal8Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
@@ -5310,5 +5572,82 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// marshal2Fields omits any later fields
+func (z WriteIDFloor) marshal2Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
+	o = msgp.AppendBool(o, z.IsCorrection)
+	return
+}
+
+// marshal1Fields omits any later fields
+func (z WriteIDFloor) marshal1Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WriteIDFloor) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.IsCorrection):
+		return z.marshal2Fields(b)
+	default:
+		return z.marshal1Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WriteIDFloor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.IsCorrection)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WriteIDTime")
+				return
+			}
+			z.WriteIDTime = Timestamp(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCorrection, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCorrection")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z WriteIDFloor) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BoolSize
 	return
 }

@@ -34,6 +34,8 @@ type ValueOffload struct {
 	Records []Record
 	// CatalogVersion is that of the roster that placed the values. Below the floor, no record is stored.
 	CatalogVersion Version
+	// CorrectionEpoch must equal that of ShardMetadata, because a corrected write ID floor no longer expires ID.
+	CorrectionEpoch Epoch `format:"8"`
 }
 
 // Bundle carries encoded messages for one node, so that they share datagrams. None of them is a Bundle.
