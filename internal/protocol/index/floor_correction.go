@@ -147,7 +147,7 @@ func (s *State) correctWriteIDFloor(now wire.Timestamp) {
 		return
 	}
 	s.results.EvictRecords(s.results.GetNewestID().GetTimestamp() + 1)
-	s.expiredIDTimes = s.usedIDTimes
+	s.expiredIDTimes, s.cancelledPrefixes = s.usedIDTimes, nil
 	m.WriteIDTime, m.CorrectedIDTime, m.CorrectionEpoch = floor, floor, s.Epoch
 	m.CancelledIDTime, m.KeyMarkerTime, m.StrictDerivedIDTime = 0, 0, m.DerivedIDTime
 	s.imports.rewindTime(floor)

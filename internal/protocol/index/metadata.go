@@ -61,6 +61,7 @@ func (s *State) raiseWriteIDFloor(floor wire.Timestamp, retainsDerivedResults bo
 		s.renewDerivedResults()
 	}
 	s.results.EvictRecords(s.Metadata.WriteIDTime)
+	s.cancelledPrefixes = s.cancelledPrefixes.dropExpired(s.Metadata.WriteIDTime)
 }
 
 // HasGenesisFloor reports that the write ID floor has always been genesisFloor, and that no restore relies on it. The

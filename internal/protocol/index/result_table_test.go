@@ -123,6 +123,7 @@ func TestResolutionAtTheQuotaFailsNoOldWriteOfAnotherToken(t *testing.T) {
 	now := wire.Timestamp(0).Add(DefaultResultRetention)
 	sendOldWriteAfter := func(hasResolution bool) wire.Status {
 		state := NewGenesisState(1, nil, 0, 0)
+		state.Metadata.Format = wire.SafetyFormat
 		sendWrite := func(token wire.TokenTag, nonce byte, age time.Duration) wire.Status {
 			write := &wire.Write{ID: wire.WriteID{15: nonce}.WithTimestamp(now.Add(-age)), Record: wire.Record{Key: "a"}}
 			return applyCommand(state, &wire.Command{Body: write, Token: token, ResultLimit: limit}).Status

@@ -32,6 +32,7 @@ type State struct {
 	results                     ResultTable
 	recentQuota                 quota
 	usedIDTimes, expiredIDTimes timeRanges
+	cancelledPrefixes           cancelledPrefixes
 	copySequences               *btree.Map[wire.NodeID, uint64]
 	imports                     ImportTable
 	changes                     ChangeLog
@@ -81,16 +82,17 @@ func newState(snapshot *wire.State) *State {
 	state := &State{
 		Shard: snapshot.Shard, Epoch: snapshot.Epoch, Applied: snapshot.Applied, Metadata: snapshot.Metadata,
 		Watermark: snapshot.Watermark, Successor: snapshot.Successor, recentQuota: snapshot.RecentCharges,
-		TermEnds:       snapshot.TermEnds,
-		salvage:        snapshot.Salvage,
-		usedIDTimes:    snapshot.UsedIDTimes,
-		expiredIDTimes: snapshot.ExpiredIDTimes,
-		pages:          new(btree.Map[string, *wire.Page]),
-		copySequences:  new(btree.Map[wire.NodeID, uint64]),
-		imports:        newImportTable(snapshot.Imports),
-		changes:        newChangeLog(snapshot),
-		recent:         newRecordTable(),
-		results:        newResultTable(snapshot.ResultCharges, snapshot.LateResultCharges),
+		TermEnds:          snapshot.TermEnds,
+		salvage:           snapshot.Salvage,
+		usedIDTimes:       snapshot.UsedIDTimes,
+		expiredIDTimes:    snapshot.ExpiredIDTimes,
+		cancelledPrefixes: snapshot.CancelledPrefixes,
+		pages:             new(btree.Map[string, *wire.Page]),
+		copySequences:     new(btree.Map[wire.NodeID, uint64]),
+		imports:           newImportTable(snapshot.Imports),
+		changes:           newChangeLog(snapshot),
+		recent:            newRecordTable(),
+		results:           newResultTable(snapshot.ResultCharges, snapshot.LateResultCharges),
 	}
 	for index := range snapshot.Pages {
 		state.storePage(&snapshot.Pages[index])
@@ -114,7 +116,7 @@ func (s *State) GetHeader() *wire.State {
 		Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Metadata: s.Metadata, Watermark: s.Watermark,
 		ResultCharges: s.results.GetCharges(), RecentCharges: s.recentQuota, Imports: s.imports.GetHeader(), Salvage: s.salvage,
 		LegacyImports: s.legacyImports.GetEncodedTable(), ChangeSequence: s.changes.sequence, LateResultCharges: s.results.lateQuota,
-		UsedIDTimes: s.usedIDTimes, ExpiredIDTimes: s.expiredIDTimes,
+		UsedIDTimes: s.usedIDTimes, ExpiredIDTimes: s.expiredIDTimes, CancelledPrefixes: s.cancelledPrefixes,
 	}
 }
 

@@ -91,7 +91,7 @@ func (s *State) expireRestoredResult(recorded wire.WriteRecord) wire.WriteRecord
 // MaxCurrentIDAge leaves the result of a write 15 minutes of the retention, and one for its commit. An older ID needs IsIDOld.
 const MaxCurrentIDAge = 3 * time.Minute
 
-// minCancelledIDAge is the age of an ID from which ShardMetadata.CancelledIDTime may pass it. That fails other unfinished
+// minCancelledIDAge is the age of an ID from which a cancellation without a result may cover it. That fails other unfinished
 // writes too, so it must exceed the time for which a client waits.
 const minCancelledIDAge = 3 * time.Minute
 
@@ -99,7 +99,7 @@ const minCancelledIDAge = 3 * time.Minute
 // IDs, because a copy of such a request could still be saved.
 func (s *State) findFinalResult(id wire.WriteID, key string, scope uint64) (recorded wire.WriteRecord, hasResult bool) {
 	recorded, hasResult = s.findWriteResult(id, key, scope)
-	if !hasResult && !id.IsDerived() && id.GetTimestamp() < s.Metadata.CancelledIDTime {
+	if !hasResult && !id.IsDerived() && (id.GetTimestamp() < s.Metadata.CancelledIDTime || s.cancelledPrefixes.coversWrite(id.GetTimestamp(), key)) {
 		return wire.WriteRecord{Status: wire.StatusCancelled}, true
 	}
 	return recorded, hasResult
@@ -122,6 +122,8 @@ func (s *State) applyCancel(cancel *wire.Cancel, token wire.TokenTag) wire.Resul
 		record := newWriteResult(cancel.ID, cancel.Key, cancel.IDScope, cancel.IsIDOld)
 		record.Status = status
 		s.recordWriteResult(record, token)
+	case isOldWrite && status == wire.StatusCancelled && s.Metadata.Format >= wire.SafetyFormat:
+		s.cancelledPrefixes = s.cancelledPrefixes.addWrite(timestamp, cancel.Key)
 	case isOldWrite && status == wire.StatusCancelled:
 		s.Metadata.CancelledIDTime = max(s.Metadata.CancelledIDTime, timestamp+1)
 	default:

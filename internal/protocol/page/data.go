@@ -35,7 +35,7 @@ func EncodeInFormat(records []wire.Record, format wire.Format) Data {
 	prefix := ""
 	if len(records) > 0 {
 		first, last := records[0].Key, records[len(records)-1].Key
-		prefix = first[:getSharedLength(first, last)]
+		prefix = first[:GetSharedLength(first, last)]
 	}
 	headerSize := pageHeaderSize + pageOffsetSize*len(records)
 	data := make([]byte, headerSize, headerSize+getTotalSize(records)-len(prefix)*max(0, len(records)-1))

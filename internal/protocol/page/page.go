@@ -39,11 +39,11 @@ func SplitRecords(records []wire.Record, pageSize int) (runs [][]wire.Record) {
 // GetShortestSeparator returns the shortest prefix of next that sorts after previous, which must sort before
 // next. As the start of a page, it shrinks the page table that every rotation copies.
 func GetShortestSeparator(previous, next string) string {
-	return next[:getSharedLength(previous, next)+1]
+	return next[:GetSharedLength(previous, next)+1]
 }
 
-// getSharedLength returns the length of the common prefix. next must not sort before previous.
-func getSharedLength(previous, next string) (length int) {
+// GetSharedLength returns the length of the common prefix. next must not sort before previous.
+func GetSharedLength(previous, next string) (length int) {
 	for length < len(previous) && previous[length] == next[length] {
 		length++
 	}

@@ -2,7 +2,7 @@ package wire
 
 import "encoding/binary"
 
-//msgp:vartuple Reference Record Page WriteRecord Position Entry State HardState TimeRange
+//msgp:vartuple Reference Record Page WriteRecord Position Entry State HardState TimeRange CancelledPrefix
 
 // Holders lists the nodes that synced a copy, nearest region first, as big-endian 16-bit IDs.
 type Holders string
@@ -171,6 +171,14 @@ type State struct {
 	// correction of the write ID floor. Those IDs stay expired.
 	UsedIDTimes    []TimeRange `format:"8"`
 	ExpiredIDTimes []TimeRange `format:"8"`
+	// CancelledPrefixes replace the raising of ShardMetadata.CancelledIDTime.
+	CancelledPrefixes []CancelledPrefix `format:"8"`
+}
+
+// CancelledPrefix fails each client's write ID before IDTime that has no result, for the keys that start with Prefix.
+type CancelledPrefix struct {
+	Prefix string
+	IDTime Timestamp
 }
 
 // TimeRange includes Start, and excludes End.

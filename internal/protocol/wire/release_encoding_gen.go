@@ -2956,11 +2956,11 @@ func (z *ShardStatus) Msgsize() (s int) {
 	return
 }
 
-// marshal26Fields omits any later fields
-func (z *State) marshal26Fields(b []byte) (o []byte, err error) {
+// marshal27Fields omits any later fields
+func (z *State) marshal27Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 26
-	o = append(o, 0xdc, 0x0, 0x1a)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 2
@@ -3115,6 +3115,13 @@ func (z *State) marshal26Fields(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CancelledPrefixes)))
+	for za0016 := range z.CancelledPrefixes {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.CancelledPrefixes[za0016].Prefix)
+		o = msgp.AppendInt64(o, int64(z.CancelledPrefixes[za0016].IDTime))
+	}
 	return
 }
 
@@ -3260,8 +3267,8 @@ func (z *State) marshal23Fields(b []byte) (o []byte, err error) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
-	case len(z.LateResultCharges) > 0, len(z.UsedIDTimes) > 0, len(z.ExpiredIDTimes) > 0:
-		return z.marshal26Fields(b)
+	case len(z.LateResultCharges) > 0, len(z.UsedIDTimes) > 0, len(z.ExpiredIDTimes) > 0, len(z.CancelledPrefixes) > 0:
+		return z.marshal27Fields(b)
 	default:
 		return z.marshal23Fields(b)
 	}
@@ -3272,6 +3279,7 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.LateResultCharges)
 	setZero(&z.UsedIDTimes)
 	setZero(&z.ExpiredIDTimes)
+	setZero(&z.CancelledPrefixes)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -3869,6 +3877,57 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0028 uint32
+		zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CancelledPrefixes")
+			return
+		}
+		if cap(z.CancelledPrefixes) >= int(zb0028) {
+			z.CancelledPrefixes = (z.CancelledPrefixes)[:zb0028]
+		} else {
+			z.CancelledPrefixes = make([]CancelledPrefix, zb0028)
+		}
+		for za0016 := range z.CancelledPrefixes {
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CancelledPrefixes", za0016)
+				return
+			}
+			for zb0029 > 0 {
+				z.CancelledPrefixes[za0016].Prefix, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CancelledPrefixes", za0016, "Prefix")
+					return
+				}
+				if zb0029--; zb0029 == 0 {
+					break
+				}
+				{
+					var zb0030 int64
+					zb0030, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CancelledPrefixes", za0016, "IDTime")
+						return
+					}
+					z.CancelledPrefixes[za0016].IDTime = Timestamp(zb0030)
+				}
+				if zb0029--; zb0029 == 0 {
+					break
+				}
+				for ; zb0029 > 0; zb0029-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3938,6 +3997,10 @@ func (z *State) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0015 := range z.ExpiredIDTimes {
 		s += z.ExpiredIDTimes[za0015].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0016 := range z.CancelledPrefixes {
+		s += 1 + msgp.StringPrefixSize + len(z.CancelledPrefixes[za0016].Prefix) + msgp.Int64Size
 	}
 	return
 }
