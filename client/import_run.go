@@ -44,6 +44,8 @@ type ImportRun struct {
 	// Job, unless empty, is a record of up to 128 bytes that the shards keep with the run, for ListImports. It needs
 	// ImportList.RecordsJobs. A later request may append to it, and one that differs otherwise is refused.
 	Job string `json:"-"`
+	// WritesKeys makes RenewImportRun tell the other jobs that this run's process changes keys by ordinary writes. It needs ImportList.RecordsJobs.
+	WritesKeys bool `json:"-"`
 
 	maxVersion uint64
 }
@@ -177,7 +179,7 @@ func (client *Client) ListImports(ctx context.Context, shards []int) (ImportList
 // mergeImports takes the descriptions of one run in distinct shards. earlier may be zero.
 func mergeImports(earlier, run OpenImport) OpenImport {
 	run.ShardCount, run.RunCounts, run.Refusal = run.ShardCount+earlier.ShardCount, run.Add(earlier.RunCounts), cmp.Or(earlier.Refusal, run.Refusal)
-	run.IsFinished = run.IsFinished || earlier.IsFinished
+	run.IsFinished, run.LaterChanges = run.IsFinished || earlier.IsFinished, run.LaterChanges|earlier.LaterChanges
 	run.Fence, run.OverlappingRuns = max(run.Fence, earlier.Fence), append(run.OverlappingRuns, earlier.OverlappingRuns...)
 	if earlier.Job > run.Job {
 		run.Job, run.JobShardCount = earlier.Job, earlier.JobShardCount
@@ -196,7 +198,11 @@ func formatShards(shards []int) string {
 }
 
 func (client *Client) sendRunAction(ctx context.Context, run *ImportRun, action string) (ImportRunStatus, error) {
-	return client.sendRunRequests(ctx, run, http.MethodPost, url.Values{"action": {action}})
+	query := url.Values{"action": {action}}
+	if run.WritesKeys {
+		query.Set("writes", "true")
+	}
+	return client.sendRunRequests(ctx, run, http.MethodPost, query)
 }
 
 func (run *ImportRun) addParameters(query url.Values) {

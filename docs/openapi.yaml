@@ -492,6 +492,7 @@ paths:
       security: [token: []]
       parameters:
         - {name: action, in: query, required: true, schema: {type: string, enum: [suspend, resume, renew, complete, abort]}, description: "The change."}
+        - {name: writes, in: query, schema: {type: boolean}, description: "With renew, tells the other jobs that the run's process changes keys by ordinary writes."}
       responses:
         "200": {$ref: "#/components/responses/Run"}
         "400": {$ref: "#/components/responses/BadRequest"}
@@ -1219,6 +1220,7 @@ components:
         is_finished: {type: boolean}
         fence: {type: integer}
         overlapping_runs: {type: array, items: {$ref: "#/components/schemas/UUID"}}
+        later_changes: {type: integer}
     Imported:
       type: object
       required: [processed_count, skipped_count, stored_count, created_count, overwritten_count]

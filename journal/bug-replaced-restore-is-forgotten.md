@@ -2,7 +2,7 @@
 
 Fixed from format 8 on. It was found by an independent test of jobs: `restore_completed_without_delete_flag`.
 
-**Symptom.** A restore of all shards was killed while it imported. The same command without `--delete-extra-keys`, the restore of another backup, or `backup abort-restore` opened the cluster. The first command then ran as a new job, overwrote and deleted the later writes, and exited with 0.
+**Symptom.** A restore of all shards was killed while it imported. The same command without `--delete-extra-keys`, the restore of another backup, or `backup abort-restore` opened the cluster. The first command then ran as a new job, overwrote and deleted the later writes, and exited with 0. A second test showed the same for a complete restore, after an `abort-restore` that opened no shard, or a restore by the previous command line.
 
 **Cause.** The catalog had only the last restore. The next restore's command copied that job to the shards, but only from `RestoreOpening` on, because closed shards refuse the copy. An abort copied nothing, not even a complete restore.
 

@@ -53,6 +53,14 @@ A complete job cannot tell a retry from a rollback or a nightly reset, for which
 | Compare the other runs' counts before and after | A repetition would pass. |
 | A swap marks the token's later jobs, and one that has skipped keys fails unless the marking run was finished | Chosen. It also fails if a live, older import overlaps it while clients write its keys. `import finish` accepts that result. |
 
+### Whether a complete job still stands
+
+| Evidence of a later import | Verdict |
+|---|---|
+| The other runs in the list, ordered by their start times | It [failed in three ways](bug-rollback-misses-import.md): the times are the clients', an earlier run can store keys later, and a record can be displaced. |
+| A version in each run, for each shard | The list would have an entry for each pair of a run and a shard, and displacement remains. |
+| A swap marks the jobs that share its prefixes | Chosen. The evidence is in the job's own record, so it needs no clock and lives exactly as long. A restore of all shards leaves a run for that. |
+
 ## Cost
 
 An import lists the runs twice, and commits three commands in each shard, where it committed two with a checkpoint. An import of 10 keys into 5 nodes took 57, 64 and 65 ms, against 49, 52 and 54 ms before (with one listing, medians of 21, not alternating, at a load average of about 25).

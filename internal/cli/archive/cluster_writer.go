@@ -78,6 +78,11 @@ func (w *ClusterWriter) Finish(ctx context.Context, report ReportFunc) error {
 	if err := errors.Join(w.recreated.Finish(), w.conditions.Finish(), w.values.Finish()); err != nil {
 		return err
 	}
+	if w.conditions.GetEntryCount() > 0 {
+		if err := w.run.AnnounceWrites(ctx); err != nil {
+			return err
+		}
+	}
 	if err := w.recreateKeys(ctx, report); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/google/uuid"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -209,28 +209,39 @@ func (list jobList) findID(id string) (listedJob, bool) {
 	return list.findJob(func(listed listedJob) bool { return listed.ID == id })
 }
 
-// newRepetitionError is Job.NewRepetitionError, with an objection if the command may be the rollback of a later import.
-// Open, finished and aborted runs all count. A created key matters only to a restore, which also says which keys are absent.
-func (list jobList) newRepetitionError(job Job, isRestore bool) error {
-	var objection string
-	for _, later := range list.jobs {
-		switch {
-		case later.job == job || !later.StartedAt.After(job.StartedAt):
-		case later.OverwrittenCount > 0:
-			objection = "a later import has overwritten keys"
-		case later.CreatedCount > 0 && isRestore:
-			objection = "a later import has created keys"
-		case later.job.IsStored:
-			objection = "a later restore of a prefix may have deleted keys"
-		}
+// describeLaterChanges returns the objection of Job.NewRepetitionError if the command may be the rollback of changes.
+// A created key matters only to a restore, which also says which keys are absent.
+func describeLaterChanges(changes wire.ImportChanges, isRestore bool) string {
+	switch {
+	case changes&wire.ImportOverwroteKeys != 0:
+		return "a later import has overwritten keys"
+	case changes&wire.ImportCreatedKeys != 0 && isRestore:
+		return "a later import has created keys"
+	case changes&wire.ImportWroteKeys != 0:
+		return "a later restore of a prefix may have deleted keys, or an undo may have reverted some"
+	default:
+		return ""
 	}
-	return job.NewRepetitionError(time.Now(), objection)
 }
 
 // NewRepetitionError returns the result of a command that repeats a complete restore of all shards.
 func (cluster Cluster) NewRepetitionError(ctx context.Context, job Job) error {
-	list, err := cluster.listJobs(ctx, cluster.Sharding.ListShards())
-	return cmp.Or(err, list.newRepetitionError(job, true))
+	shards := cluster.Sharding.ListShards()
+	list, err := cluster.listJobs(ctx, shards)
+	if err != nil {
+		return err
+	}
+	restore, _ := list.findID(uuid.UUID(wire.RestoreRunID).String())
+	if list.recordsJobs && restore.JobShardCount < len(shards) {
+		return job.NewRepetitionError(time.Now(), "not every shard remembers whether a later import has changed keys")
+	}
+	for _, open := range list.jobs {
+		// Before wire.SafetyFormat, only the open runs are known. The restore has suspended the earlier ones.
+		if !list.recordsJobs && open.Refusal == "" {
+			restore.LaterChanges |= wire.ImportCounts(open.RunCounts).GetChanges()
+		}
+	}
+	return job.NewRepetitionError(time.Now(), describeLaterChanges(restore.LaterChanges, true))
 }
 
 // JobRecord holds the Job of a command that stores its keys by other means. It is a run without keys, in every shard, so

@@ -119,8 +119,8 @@ func (cluster Cluster) OpenRun(ctx context.Context, options RunOptions) (*Run, e
 	return run, nil
 }
 
-func (run *Run) startImport(ctx context.Context) error {
-	if run.run = client.NewImportRun(run.run.Shards); run.hasJob() {
+func (run *Run) startImport(ctx context.Context, id string) error {
+	if run.run = (&client.ImportRun{ID: id, Shards: run.run.Shards}); run.hasJob() {
 		run.run.Job = run.job.String()
 	} else {
 		run.run.IsTransient = run.Checkpoint.path == ""
@@ -218,6 +218,9 @@ func (run *Run) ImportAndDelete(ctx context.Context, sorter *shardsort.Sorter, o
 	mayHaveSkippedKeys := job.IsStored || totals.SkippedCount+totals.ResumedCount > 0
 	if job.IsStored = true; err == nil && deleteKeys != nil {
 		if err = run.extendJob(ctx, job); err == nil {
+			err = run.AnnounceWrites(ctx)
+		}
+		if err == nil {
 			err = deleteKeys()
 		}
 	}

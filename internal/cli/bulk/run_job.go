@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // A run with a Job is a named import whose name the cluster finds. One rule selects it:
@@ -29,7 +29,14 @@ func (run *Run) openJob(ctx context.Context, list jobList) error {
 		run.run.ID, run.isResumed = listed.ID, false
 		run.abortImport(ctx)
 	}
-	return run.startImport(ctx)
+	// The IDs order the starts that may have one input, so a new one follows those whatever this machine's clock says.
+	startedAt := time.Now()
+	for _, listed := range list.jobs {
+		if next := listed.StartedAt.Add(time.Millisecond); listed.job.mayHaveSameSource(run.job) && next.After(startedAt) {
+			startedAt = next
+		}
+	}
+	return run.startImport(ctx, publicapi.NewWriteIDAt(startedAt).String())
 }
 
 // SelectJob follows the reading of the input, whose content digest identifies. If an earlier process had that input, this
@@ -58,7 +65,7 @@ func (run *Run) SelectJob(ctx context.Context, digest uint64, instant time.Time)
 		}
 		run.abortImport(ctx)
 	}
-	return run.continueJob(ctx, list, listed)
+	return run.continueJob(ctx, listed)
 }
 
 // selectJob returns the run of the job that this process has read.
@@ -77,7 +84,7 @@ func (run *Run) selectJob(list jobList) (listedJob, error) {
 		oldest = list.jobs[oldestIndex]
 	}
 	// The job belongs to the token that has recorded its digest, or else to the first that has started it. A start by this
-	// process is the last, whatever the clocks say.
+	// process is the last, also if it was concurrent.
 	isFirstStart := oldest.IsOwn && (oldest.ID != own.ID || run.isResumed)
 	// Another token could record any job, so its record is no evidence for continuing or for a success.
 	if listed, exists := list.findJob(func(listed listedJob) bool {
@@ -96,7 +103,7 @@ func (run *Run) selectJob(list jobList) (listedJob, error) {
 }
 
 // continueJob makes listed the run of this process, unless it is complete.
-func (run *Run) continueJob(ctx context.Context, list jobList, listed listedJob) error {
+func (run *Run) continueJob(ctx context.Context, listed listedJob) error {
 	run.run, run.job, run.isResumed = &client.ImportRun{ID: listed.ID, Shards: run.run.Shards, Fence: listed.Fence + 1}, listed.job, true
 	explainRefusal := func(refusal error) error {
 		return fmt.Errorf("the job of %s cannot be continued safely: %w. Its stored keys remain. %s", listed.job.FormatStart(), refusal, NewJobAdvice)
@@ -118,7 +125,7 @@ func (run *Run) continueJob(ctx context.Context, list jobList, listed listedJob)
 	if listed.Refusal != "" {
 		return listed.job.NewRepetitionError(time.Now(), "a restore has changed keys since")
 	}
-	return list.newRepetitionError(listed.job, listed.job.IsStored)
+	return listed.job.NewRepetitionError(time.Now(), describeLaterChanges(listed.LaterChanges, listed.job.IsStored))
 }
 
 func (run *Run) hasJob() bool { return run.job.Command != 0 && run.recordsJobs }
@@ -137,6 +144,17 @@ func (run *Run) extendJob(ctx context.Context, job Job) error {
 	return err
 }
 
+// AnnounceWrites precedes ordinary writes that may revert another job, so that its repetition reports no success.
+func (run *Run) AnnounceWrites(ctx context.Context) error {
+	if !run.recordsJobs {
+		return nil
+	}
+	announced := *run.run
+	announced.WritesKeys = true
+	_, err := run.cluster.SendRunAction(ctx, run.cluster.Client.RenewImportRun, &announced)
+	return err
+}
+
 // checkOverlap follows an import that has skipped keys. A delayed request of a killed import may have stored their older values.
 // It needs all keys processed, because it offers "import finish".
 func (run *Run) checkOverlap(ctx context.Context) error {
@@ -146,7 +164,7 @@ func (run *Run) checkOverlap(ctx context.Context) error {
 	if slices.Contains(ids, own.ID) {
 		ids = slices.DeleteFunc(ids, func(id string) bool { return id == own.ID })
 		for _, earlier := range list.jobs {
-			if earlier.ID < own.ID && earlier.StoredCount > 0 && earlier.Job != wire.AbortedJobSuffix {
+			if earlier.ID != own.ID && earlier.StoredCount > 0 {
 				ids = append(ids, earlier.ID)
 			}
 		}

@@ -85,6 +85,8 @@ type OpenRun struct {
 	// OverlappingRuns names earlier runs with shared prefixes that have stored keys since the start of this job. ID
 	// stands for several that are not named.
 	OverlappingRuns []string `json:"overlapping_runs,omitempty"`
+	// LaterChanges is what later runs with shared prefixes have done, and earlier ones after the end of this job.
+	LaterChanges wire.ImportChanges `json:"later_changes,omitempty"`
 }
 
 // IsAborted reports that some shard has aborted a run with a job.

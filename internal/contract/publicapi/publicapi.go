@@ -129,10 +129,13 @@ func ParseWriteID(text string) (uuid.UUID, error) {
 
 // NewWriteID returns a UUIDv7 with the current time. uuid.NewV7 never lowers its time, so after the correction
 // of a fast clock the nodes would refuse all of its IDs.
-func NewWriteID() uuid.UUID {
+func NewWriteID() uuid.UUID { return NewWriteIDAt(time.Now()) }
+
+// NewWriteIDAt returns a UUIDv7 with the time instant.
+func NewWriteIDAt(instant time.Time) uuid.UUID {
 	id := uuid.New()
 	// RFC 9562, section 5.7: 48 bits of Unix milliseconds, 4 of the version and 12 random ones.
-	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16|7<<12|binary.BigEndian.Uint64(id[:])&0xfff)
+	binary.BigEndian.PutUint64(id[:], uint64(instant.UnixMilli())<<16|7<<12|binary.BigEndian.Uint64(id[:])&0xfff)
 	return id
 }
 

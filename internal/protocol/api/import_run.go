@@ -52,4 +52,6 @@ type OpenImport struct {
 	// Fence is the greatest wire.ImportRun.MinFence, and OverlappingRuns has each distinct wire.ImportRun.OverlappingRun.
 	Fence           wire.ImportFence
 	OverlappingRuns []wire.WriteID
+	// LaterChanges is the union of those of the shards.
+	LaterChanges wire.ImportChanges
 }

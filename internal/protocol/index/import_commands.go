@@ -39,6 +39,9 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		s.renewImport(command.ID)
 		return newRunResult(s.imports.FindRunAtFence(command.ID, command.Fence))
 	case wire.ImportRenew:
+		if command.WritesKeys {
+			s.imports.RecordChanges(command.ID, wire.ImportWroteKeys)
+		}
 		return checkStoredKeys(s.renewImport(command.ID))
 	case wire.ImportFinish:
 		result := checkStoredKeys(s.renewImport(command.ID))
@@ -106,7 +109,11 @@ func (s *State) startImport(command *wire.ImportCommand, token wire.TokenTag) wi
 // abortImport returns the start version and the counts of a run that was open.
 func (s *State) abortImport(command *wire.ImportCommand, token wire.TokenTag) wire.Result {
 	if run, wasOpen := s.endImport(command.ID); wasOpen {
-		s.imports.AddAbortedRun(run, command.Job)
+		// Without this record, a repetition would be a new job.
+		if run.Job != "" && run.Job != command.Job {
+			run.Job += wire.AbortedJobSuffix
+			s.imports.AddFinishedRun(run)
+		}
 		return newRunResult(run, wire.StatusApplied)
 	}
 	// The start may still be on its way.
@@ -118,16 +125,9 @@ func (s *State) abortImport(command *wire.ImportCommand, token wire.TokenTag) wi
 
 func (s *State) endImport(id wire.WriteID) (run wire.ImportRun, wasOpen bool) {
 	if run, wasOpen = s.imports.RemoveRun(id); wasOpen {
-		s.recordUnfinishedImport(run)
+		s.recordEndedImport(run)
 	}
 	return run, wasOpen
-}
-
-// recordUnfinishedImport follows every end of run but ImportFinish.
-func (s *State) recordUnfinishedImport(run wire.ImportRun) {
-	if s.recordEndedImport(run); s.Metadata.Format >= wire.SafetyFormat {
-		s.imports.AddRunWithoutJob(run)
-	}
 }
 
 // recordEndedImport needs no room for the result, because startImport has checked that, and open runs are few.
@@ -141,10 +141,12 @@ func (s *State) recordEndedImport(run wire.ImportRun) {
 // applyFloorsToImports follows each change of the write ID floor, and the start of a restore.
 func (s *State) applyFloorsToImports() {
 	for _, run := range s.imports.AdvanceTime(s.Metadata.WriteIDTime) {
-		s.recordUnfinishedImport(run)
+		s.recordEndedImport(run)
 	}
 	if s.IsRestoring() {
-		s.imports.SuspendRuns()
+		if s.imports.SuspendRuns(); s.Metadata.Format >= wire.SafetyFormat {
+			s.imports.AddRestoreRun(s.Metadata.WriteIDTime)
+		}
 	}
 }
 
@@ -164,6 +166,7 @@ func (s *State) recordImportSwap(swap *wire.Swap) {
 	} else {
 		s.imports.RenewRun(swap.ImportRun, swap.ImportCounts, s.Metadata.WriteIDTime)
 		s.imports.RecordOverlap(swap.ImportRun)
+		s.imports.RecordChanges(swap.ImportRun, swap.ImportCounts.GetChanges())
 	}
 }
 

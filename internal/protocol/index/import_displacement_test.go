@@ -8,7 +8,7 @@ import (
 )
 
 func TestRunsWithAndWithoutAJobHaveSeparateLimits(t *testing.T) {
-	for _, jobs := range [][2]string{{"job", ""}, {"job", wire.AbortedJobSuffix}, {"", "job"}, {wire.AbortedJobSuffix, "job" + wire.AbortedJobSuffix}} {
+	for _, jobs := range [][2]string{{"job", ""}, {"", "job"}, {"", "job" + wire.AbortedJobSuffix}} {
 		f := newImportFixture(t)
 		firstID := f.newID()
 		f.state.imports.AddFinishedRun(wire.ImportRun{ID: firstID, Token: 1, Job: jobs[0]})

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"time"
@@ -224,13 +223,11 @@ func (t *ImportTable) RemoveRun(id wire.WriteID) (run wire.ImportRun, wasOpen bo
 	return run, true
 }
 
-func hasJob(run wire.ImportRun) bool { return run.Job != "" && run.Job != wire.AbortedJobSuffix }
-
 // AddFinishedRun takes a result of RemoveRun. The run that it displaces is StatusImportUnknown, and has a job only if run has one.
 // Once any has a Job, it is the oldest run of the token with the most, so that no token makes the shard forget the few jobs of another.
 func (t *ImportTable) AddFinishedRun(run wire.ImportRun) {
 	runs := append(slices.Clone(t.header.FinishedRuns), run)
-	candidates := slices.DeleteFunc(slices.Clone(runs), func(other wire.ImportRun) bool { return hasJob(other) != hasJob(run) })
+	candidates := slices.DeleteFunc(slices.Clone(runs), func(other wire.ImportRun) bool { return (other.Job == "") != (run.Job == "") })
 	if len(candidates) > maxFinishedImportCount {
 		displaced, runCounts := candidates[0], map[wire.TokenTag]int{}
 		hasJobs := slices.ContainsFunc(runs, func(other wire.ImportRun) bool { return other.Job != "" })
@@ -248,38 +245,38 @@ func (t *ImportTable) AddFinishedRun(run wire.ImportRun) {
 	t.header.FinishedRuns = runs
 }
 
-// AddAbortedRun takes a result of RemoveRun, and keeps it as wire.AbortedJobSuffix describes. Without that record, a
-// repetition would be a new job, and a rollback would not see that the run has changed keys.
-func (t *ImportTable) AddAbortedRun(run wire.ImportRun, discardedJob string) {
-	if run.Job == "" || run.Job == discardedJob && run.Counts.StoredCount == 0 {
+// RecordChanges adds changes, which the open run id has made, to the LaterChanges of the runs that have ended or that started
+// before it. RecordOverlap covers the others.
+func (t *ImportTable) RecordChanges(id wire.WriteID, changes wire.ImportChanges) {
+	index := findRunIndex(t.header.OpenRuns, id)
+	if index < 0 {
 		return
 	}
-	if run.Job == discardedJob {
-		run.Job = ""
+	source := &t.header.OpenRuns[index]
+	addChanges := func(shared []wire.ImportRun, count int) []wire.ImportRun {
+		var updated []wire.ImportRun
+		for position, run := range shared[:count] {
+			if run.Job == "" || run.LaterChanges&changes == changes || !run.MayShareKey(source) {
+				continue
+			}
+			if updated == nil {
+				updated = slices.Clone(shared)
+			}
+			updated[position].LaterChanges |= changes
+		}
+		if updated == nil {
+			return shared
+		}
+		return updated
 	}
-	run.Job += wire.AbortedJobSuffix
-	t.AddFinishedRun(run)
+	t.header.OpenRuns, t.header.FinishedRuns = addChanges(t.header.OpenRuns, index), addChanges(t.header.FinishedRuns, len(t.header.FinishedRuns))
 }
 
-// AddRunWithoutJob takes a run that has ended without ImportFinish, and keeps it if it has no job and has changed keys, so
-// that a rollback sees it. A token keeps only its newest one that has overwritten keys, and its newest other one, because
-// every plain request is a run, and would otherwise displace the records of other runs.
-func (t *ImportTable) AddRunWithoutJob(run wire.ImportRun) {
-	if run.Job != "" || run.Counts.CreatedCount+run.Counts.OverwrittenCount == 0 {
-		return
-	}
-	run.Job, run.IsTransient = wire.AbortedJobSuffix, false
-	runs := t.header.FinishedRuns
-	index := slices.IndexFunc(runs, func(other wire.ImportRun) bool {
-		return other.Token == run.Token && other.Job == run.Job && (other.Counts.OverwrittenCount > 0) == (run.Counts.OverwrittenCount > 0)
-	})
-	if index >= 0 {
-		if bytes.Compare(runs[index].ID[:], run.ID[:]) > 0 {
-			return
-		}
-		t.header.FinishedRuns = slices.Concat(runs[:index], runs[index+1:])
-	}
-	t.AddFinishedRun(run)
+// AddRestoreRun replaces the run wire.RestoreRunID. It must follow AdvanceTime.
+func (t *ImportTable) AddRestoreRun(now wire.Timestamp) {
+	t.header.FinishedRuns = slices.DeleteFunc(slices.Clone(t.header.FinishedRuns), func(run wire.ImportRun) bool { return run.ID == wire.RestoreRunID })
+	t.AddFinishedRun(wire.ImportRun{ID: wire.RestoreRunID, RenewedAt: now, Job: "restore", Scope: wire.NewPrefixList([]string{""})})
+	t.header.UpdatedAt = now
 }
 
 // SuspendRuns stops each open run until ResumeRun, so that no process continues across a restore unasked.

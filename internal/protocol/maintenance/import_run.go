@@ -100,7 +100,7 @@ func (i *Importer) ListOpenImports(shards []wire.ShardID, done func([]api.OpenIm
 func addImportView(total api.OpenImport, shard wire.ShardID, view wire.ImportView) api.OpenImport {
 	run := view.Run
 	total.ID, total.Token, total.Counts, total.Fence = run.ID, run.Token, total.Counts.Add(run.Counts), max(total.Fence, run.MinFence)
-	total.Scope = cmp.Or(total.Scope, run.Scope)
+	total.Scope, total.LaterChanges = cmp.Or(total.Scope, run.Scope), total.LaterChanges|run.LaterChanges
 	if total.IsFinished = total.IsFinished || view.IsFinished; !view.IsFinished {
 		total.ShardCount++
 	}

@@ -18,7 +18,7 @@ const (
 	// SafetyFormat changes the rules that could lose a write or serve an old value:
 	//   - An import run and a relayout record their job, so that a repeated command continues it. The run also has its token's prefixes.
 	//   - The catalog keeps the jobs of earlier restores.
-	//   - A shard keeps each token's last import runs that have changed keys without a job.
+	//   - A run with a job records how other runs have changed keys since its start, and a restore leaves such a run.
 	//   - A repeated write that stores a small value inline rejects the earlier swaps of its page, also if recent lacked its key.
 	//   - A survivor reports the records of its undecided writes.
 	//   - A successor records whether its predecessor may still answer.

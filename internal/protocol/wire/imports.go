@@ -31,9 +31,22 @@ const (
 )
 
 // AbortedJobSuffix ends the Job of an aborted run in ImportTable.FinishedRuns, and sorts after every other extension. An
-// ImportAbort that has the run's Job discards that: only the suffix remains, and only if the run has stored keys.
-// It is also the Job of a run that had none, and has changed keys.
+// ImportAbort that has the run's Job discards the run instead.
 const AbortedJobSuffix = "~aborted"
+
+// RestoreRunID is no valid ID of a request. A restore adds a finished run with it, which collects the LaterChanges.
+var RestoreRunID = WriteID{15: 1}
+
+// ImportChanges is a set of the ways in which runs have changed keys.
+type ImportChanges uint8
+
+// The elements.
+const (
+	ImportCreatedKeys ImportChanges = 1 << iota
+	ImportOverwroteKeys
+	// ImportWroteKeys follows ImportCommand.WritesKeys.
+	ImportWroteKeys
+)
 
 // ImportFence numbers the processes that use a run one after another, so that the delayed requests of one can be stopped.
 type ImportFence uint32
@@ -54,6 +67,8 @@ type ImportCommand struct {
 	Job string `format:"8"`
 	// Scope becomes ImportRun.Scope with the run's start, and is merged into it with each Job.
 	Scope PrefixList `format:"8"`
+	// WritesKeys announces that the run's process changes keys by ordinary writes.
+	WritesKeys bool `format:"8"`
 }
 
 // ImportCounts counts stored keys. CreatedCount of them were absent, and OverwrittenCount had another value.
@@ -66,6 +81,17 @@ type ImportCounts struct {
 // Add returns the sum of c and other.
 func (c ImportCounts) Add(other ImportCounts) ImportCounts {
 	return ImportCounts{c.StoredCount + other.StoredCount, c.CreatedCount + other.CreatedCount, c.OverwrittenCount + other.OverwrittenCount}
+}
+
+// GetChanges returns the kinds of change that c counts.
+func (c ImportCounts) GetChanges() (changes ImportChanges) {
+	if c.CreatedCount > 0 {
+		changes |= ImportCreatedKeys
+	}
+	if c.OverwrittenCount > 0 {
+		changes |= ImportOverwroteKeys
+	}
+	return changes
 }
 
 // ImportRun is a shard's record of an import, which skips every key that was written or deleted after StartVersion.
@@ -89,6 +115,13 @@ type ImportRun struct {
 	OverlappingRun WriteID `format:"8"`
 	// Scope covers the GetImportScope of the token that has started the run, and of each one that has sent its Job.
 	Scope PrefixList `format:"8"`
+	// LaterChanges, which only a run with a Job has, is what later runs with a key of its Scope have done, and earlier ones after its end.
+	LaterChanges ImportChanges `format:"8"`
+}
+
+// MayShareKey reports whether both runs may store one key. A run from before SafetyFormat has no Scope, and may store any.
+func (run *ImportRun) MayShareKey(other *ImportRun) bool {
+	return run.Token == other.Token || run.Scope == "" || other.Scope == "" || run.Scope.SharesKey(other.Scope)
 }
 
 // maxImportScopeSize limits ImportRun.Scope, because a shard keeps hundreds of runs.

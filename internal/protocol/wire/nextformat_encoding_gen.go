@@ -333,11 +333,11 @@ func (z *HolderState) Msgsize() (s int) {
 	return
 }
 
-// marshal9Fields omits any later fields
-func (z *ImportCommand) marshal9Fields(b []byte) (o []byte, err error) {
+// marshal10Fields omits any later fields
+func (z *ImportCommand) marshal10Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint32(o, uint32(z.Fence))
@@ -350,6 +350,7 @@ func (z *ImportCommand) marshal9Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.AttemptDigest)
 	o = msgp.AppendString(o, z.Job)
 	o = msgp.AppendString(o, string(z.Scope))
+	o = msgp.AppendBool(o, z.WritesKeys)
 	return
 }
 
@@ -374,8 +375,8 @@ func (z *ImportCommand) marshal7Fields(b []byte) (o []byte, err error) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportCommand) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
-	case !isZero(z.Job), !isZero(z.Scope):
-		return z.marshal9Fields(b)
+	case !isZero(z.Job), !isZero(z.Scope), !isZero(z.WritesKeys):
+		return z.marshal10Fields(b)
 	default:
 		return z.marshal7Fields(b)
 	}
@@ -385,6 +386,7 @@ func (z *ImportCommand) MarshalMsg(b []byte) ([]byte, error) {
 func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.Job)
 	setZero(&z.Scope)
+	setZero(&z.WritesKeys)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -493,6 +495,14 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WritesKeys, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WritesKeys")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -507,15 +517,15 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportCommand) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Job) + msgp.StringPrefixSize + len(string(z.Scope))
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Job) + msgp.StringPrefixSize + len(string(z.Scope)) + msgp.BoolSize
 	return
 }
 
-// marshal11Fields omits any later fields
-func (z *ImportRun) marshal11Fields(b []byte) (o []byte, err error) {
+// marshal12Fields omits any later fields
+func (z *ImportRun) marshal12Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, uint64(z.Token))
 	o = msgp.AppendUint64(o, uint64(z.StartVersion))
@@ -531,6 +541,7 @@ func (z *ImportRun) marshal11Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Job)
 	o = msgp.AppendBytes(o, (z.OverlappingRun)[:])
 	o = msgp.AppendString(o, string(z.Scope))
+	o = msgp.AppendUint8(o, uint8(z.LaterChanges))
 	return
 }
 
@@ -557,8 +568,8 @@ func (z *ImportRun) marshal8Fields(b []byte) (o []byte, err error) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportRun) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
-	case !isZero(z.Job), !isZero(z.OverlappingRun), !isZero(z.Scope):
-		return z.marshal11Fields(b)
+	case !isZero(z.Job), !isZero(z.OverlappingRun), !isZero(z.Scope), !isZero(z.LaterChanges):
+		return z.marshal12Fields(b)
 	default:
 		return z.marshal8Fields(b)
 	}
@@ -569,6 +580,7 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.Job)
 	setZero(&z.OverlappingRun)
 	setZero(&z.Scope)
+	setZero(&z.LaterChanges)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -718,6 +730,18 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0008 uint8
+			zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LaterChanges")
+				return
+			}
+			z.LaterChanges = ImportChanges(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -732,7 +756,7 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportRun) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Job) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(string(z.Scope))
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Job) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(string(z.Scope)) + msgp.Uint8Size
 	return
 }
 

@@ -37,7 +37,7 @@ var bulkRoutes = map[string]map[string]bulkRoute{
 	publicapi.ImportPath:  {http.MethodPost: {"import", wire.RoleWrite, []string{"if_absent", "max_version", "id", "cancel", "key", "restore", "delete", "run", "fence"}, (*Handler).serveImport}},
 	publicapi.RunPath: {
 		http.MethodGet:  {"other", wire.RoleWrite, []string{"run", "shards", "fence", "job", "max_version", "transient"}, (*Handler).serveRun},
-		http.MethodPost: {"other", wire.RoleWrite, []string{"run", "shards", "fence", "job", "max_version", "action"}, (*Handler).serveRun},
+		http.MethodPost: {"other", wire.RoleWrite, []string{"run", "shards", "fence", "job", "max_version", "action", "writes"}, (*Handler).serveRun},
 	},
 	publicapi.OpenRunsPath:      {http.MethodGet: {"other", wire.RoleWrite | wire.RoleAdmin, []string{"shards"}, (*Handler).serveOpenRuns}},
 	publicapi.TokenSnapshotPath: {http.MethodGet: {"other", wire.RoleAdmin | wire.RoleBackup, []string{"after", "omit_tokens"}, (*Handler).serveTokenSnapshot}},

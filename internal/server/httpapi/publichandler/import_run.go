@@ -36,6 +36,7 @@ var errUnnamedImport = publicapi.ErrImportEnded.WithDetail(
 func (handler *Handler) serveRun(request *listener.Request, token wire.Token, query *queryParameters) listener.Response {
 	command := wire.ImportCommand{
 		Action: wire.ImportStart, ID: query.getRunID(), Fence: query.getFence(), MaxVersion: query.getMaxVersion(), IsTransient: query.getBoolean("transient"),
+		WritesKeys: query.getBoolean("writes"),
 	}
 	if command.Job = query.values.Get("job"); len(command.Job) > publicapi.MaxJobSize {
 		query.recordMalformed("job must have at most %d bytes", publicapi.MaxJobSize)
@@ -100,6 +101,7 @@ func (handler *Handler) serveOpenRuns(_ *listener.Request, token wire.Token, que
 			run := publicapi.OpenRun{
 				ID: formatID(open.ID), StartedAt: open.ID.GetTimestamp().ToTime().UTC(), IsOwn: isOwn[open.ID],
 				ShardCount: open.ShardCount, RunCounts: publicapi.RunCounts(open.Counts), Job: open.Job, JobShardCount: open.JobShardCount, Fence: uint32(open.Fence),
+				LaterChanges: open.LaterChanges,
 			}
 			for _, id := range open.OverlappingRuns {
 				run.OverlappingRuns = append(run.OverlappingRuns, formatID(id))
