@@ -4,8 +4,10 @@
 
 **Cause.** The only record of the pending deletions was a queue on one node's disk. The watermark collects them after a relocation, which a full cluster does not run.
 
-**Fix.** The feed itself lists every value of the retention, and is replicated. Before the leader expires a change, it looks up that key, and queues the value unless the key still refers to it.
+**Fix.** The feed itself lists every value of the retention, and is replicated. Before the leader expires a change, it looks up that key. Once the expiry has committed, it queues the value unless the key still referred to it.
 That is the check which already releases the values of repeated writes, so it needs no new format. In the script, 950 of 1,000 MiB were free again within 25 s.
+
+The first version queued the value before that commit. A paused leader of a history that a waiver had ended then deleted a current value when it resumed, because its deletion had a time after the generation switch.
 
 | Other option, not built | Objection |
 |---|---|
@@ -16,9 +18,10 @@ That is the check which already releases the values of repeated writes, so it ne
 | Each holder deletes the copies that a scan of the index does not list | It would cover every leak. But it needs a committed floor for new references, and a rule for repairs in progress, and an error deletes live data. |
 
 **Cost.** The leader reads each segment once, and looks up one key for each value with a reference. A value that was overwritten within the retention is deleted twice. Each expiry is a commit of its own.
+Three nodes with 2,500 uniform PUTs/s of 1 KB to 50,000 keys and a retention of 5 s did 1,344 to 1,417 writes per CPU-second, against 1,301 to 1,402 before (three runs each, first version). A larger index has fewer cached pages.
 The value of a lost queue keeps its space for up to one more retention, unless disks are nearly full.
 
 **Limits.** The lookups of one update get 3 s, because a blocked page must not stop the expiry. The watermark collects what they omit, and what is lost with the second queue too.
 It also collects the pages and older values that the lost disk had queued in its last minutes.
 
-**Test.** `TestLostDiskLeavesNoSupersededValueBehind`.
+**Tests.** `TestLostDiskLeavesNoSupersededValueBehind` and `TestResumedLeaderOfALostHistoryExpiresNoCurrentValue`.

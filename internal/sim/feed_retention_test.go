@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -148,4 +149,33 @@ func TestLostDiskLeavesNoSupersededValueBehind(t *testing.T) {
 			f.requireValue(f.getLeader(), 0, write)
 		})
 	}
+}
+
+// The leader of the lost history resumes when the change of the current value is due to expire.
+func TestResumedLeaderOfALostHistoryExpiresNoCurrentValue(t *testing.T) {
+	const retention = 2 * time.Minute
+	config := newFeedConfig()
+	config.NodeCount, config.Tuning.GroupSize, config.Settings.FeedRetention = 3, 0, retention
+	f := startFixture(t, config)
+	kept, leader, survivor, emptied := f.save(f.NewPut(0, objectSize)), f.getLeader(), f.getFollowers()[0], f.getFollowers()[1]
+	f.RunFor(time.Second)
+	f.ExceedFaultBound()
+	f.Isolate(survivor)
+	f.saveVia(leader, f.NewPut(0, objectSize))
+	f.RunFor(3 * time.Second)
+	f.DiscardHistory()
+	f.Pause(leader)
+	f.Heal()
+	f.Isolate(leader)
+	f.restartWithEmptyDisks(emptied)
+	f.RunFor(recoveryTimeout)
+	f.waiveNodes(survivor, f.Genesis.Tokens[0].Hash, leader)
+	f.RunFor(retention)
+	f.Resume(leader)
+	f.RunFor(5 * time.Second)
+	f.Heal()
+	f.RunFor(3 * retention)
+	f.syncDisks(f.ListNodes())
+	holders := f.listNodesWithValue(kept)
+	f.require(slices.Contains(holders, survivor) && slices.Contains(holders, emptied), "only the nodes %v have the current value", holders)
 }

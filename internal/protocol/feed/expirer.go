@@ -24,17 +24,19 @@ const (
 
 // ValueCollector deletes the values of expiring changes.
 type ValueCollector interface {
-	// DeleteUnlessCurrent treats value as superseded unless key refers to it in state. done reports a failed lookup.
-	DeleteUnlessCurrent(state *index.State, key string, value *wire.Reference, done func(error))
+	// CheckSuperseded reports whether neither state nor a later one of its history refers to value as that of key.
+	CheckSuperseded(state *index.State, key string, value *wire.Reference, done func(isSuperseded bool, err error))
+	// DeleteSuperseded dates the deletion at its call, so the history must be current.
+	DeleteSuperseded(shard wire.ShardID, values ...*wire.Reference)
 	// HasDeletionCapacity reports that further deletions displace no others.
 	HasDeletionCapacity() bool
 }
 
 // expirer ends the retention of the changes in the shards that this node leads.
 //
-// The deletion of a superseded value waits on the disk of one node, which may be lost. So a change expires only after
-// its value has been passed to the collector again. A failed fetch or lookup leaves that value to its first deletion
-// and to the watermark, because a blocked object must not stop the expiry.
+// The deletion of a superseded value waits on the disk of one node, which may be lost. So the expiry of its change deletes
+// it again. A failed fetch, lookup or commit leaves that value to its first deletion and to the watermark, because a blocked
+// object must not stop the expiry.
 type expirer struct {
 	services
 	store     *tstore.Store
@@ -57,19 +59,18 @@ func (e *expirer) schedule(state *index.State) {
 	e.nextPlanAt[shard] = math.MaxInt64
 	u := e.newUpdate(state)
 	u.body.ExpiredSequence = expiredSequence
-	finish := func(isCommitted bool) {
-		if e.nextPlanAt[shard] = 0; !isCommitted {
-			e.nextPlanAt[shard] = e.endpoint.Clock.Now() + failureBackoff
-		} else if state := e.store.GetLedState(shard); state != nil {
-			e.schedule(state)
-		}
-	}
-	e.listExpiringValues(state, segments, expiredSequence, func(records []wire.Record) {
-		e.collectValues(u, records, func(err error) {
-			if err != nil {
-				finish(false)
-			} else {
-				u.commit(finish)
+	e.listSupersededValues(state.Clone(), segments, expiredSequence, func(values []*wire.Reference) {
+		u.commit(func(isCommitted bool) {
+			if e.nextPlanAt[shard] = 0; !isCommitted {
+				e.nextPlanAt[shard] = e.endpoint.Clock.Now() + failureBackoff
+				return
+			}
+			// Only this commit proves that no generation switch has ended the history of state, as during a pause of this node.
+			if len(values) > 0 {
+				e.collector.DeleteSuperseded(shard, values...)
+			}
+			if current := e.store.GetLedState(shard); current != nil {
+				e.schedule(current)
 			}
 		})
 	})
@@ -107,8 +108,8 @@ func selectExpiredSegments(log *index.ChangeLog, maxSequence uint64) (segments [
 	return segments, maxSequence
 }
 
-// listExpiringValues passes done the records with a reference, of the readable segments and of the tail up to expiredSequence.
-func (e *expirer) listExpiringValues(state *index.State, segments []wire.Segment, expiredSequence uint64, done func([]wire.Record)) {
+// listSupersededValues passes done the superseded values of the readable segments, and of the tail up to expiredSequence.
+func (e *expirer) listSupersededValues(state *index.State, segments []wire.Segment, expiredSequence uint64, done func([]*wire.Reference)) {
 	var records []wire.Record
 	addChange := func(change wire.Change) bool {
 		if change.Sequence <= expiredSequence && change.Record.Value != nil {
@@ -125,21 +126,23 @@ func (e *expirer) listExpiringValues(state *index.State, segments []wire.Segment
 			}
 			done(nil)
 		})
-	}, func(error) { done(records) })
+	}, func(error) { e.selectSupersededValues(state, records, done) })
 }
 
-// collectValues omits the records that remain after stepTimeout. It fails unless this node still leads the history of u,
-// because only a state that follows a change proves that its value is superseded.
-func (e *expirer) collectValues(u *update, records []wire.Record, done func(error)) {
+// selectSupersededValues omits the records that remain after stepTimeout.
+func (e *expirer) selectSupersededValues(state *index.State, records []wire.Record, done func([]*wire.Reference)) {
+	var values []*wire.Reference
 	deadline := e.endpoint.Clock.Now() + stepTimeout
 	rpc.RunParallel(len(records), lookupParallelism, func(position int, done func(error)) {
-		switch state := e.store.GetLedState(u.shard); {
-		case state == nil || state.GetChangePosition().Generation != u.body.Generation || state.GetChangePosition().Sequence < u.body.ExpiredSequence:
+		if e.endpoint.Clock.Now() >= deadline {
 			done(api.ErrUnavailable)
-		case e.endpoint.Clock.Now() >= deadline:
-			done(nil)
-		default:
-			e.collector.DeleteUnlessCurrent(state, records[position].Key, records[position].Value, func(error) { done(nil) })
+			return
 		}
-	}, done)
+		e.collector.CheckSuperseded(state, records[position].Key, records[position].Value, func(isSuperseded bool, _ error) {
+			if isSuperseded {
+				values = append(values, records[position].Value)
+			}
+			done(nil)
+		})
+	}, func(error) { done(values) })
 }

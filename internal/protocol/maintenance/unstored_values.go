@@ -9,24 +9,31 @@ import (
 // CollectUnstoredValues takes index.Effect.Unstored, and the state after that entry.
 func (m *Maintainer) CollectUnstoredValues(state *index.State, records []wire.Record) {
 	for _, record := range records {
-		m.DeleteUnlessCurrent(state, record.Key, record.Value, func(error) {})
+		m.deleteUnlessCurrent(state, record.Key, record.Value, func(error) {})
 	}
 }
 
-// DeleteUnlessCurrent requires a state in which the write of value is settled. Unless recent or the page of key refers to
-// value there, no later state will. A page keeps its value even behind a record in recent: before wire.SafetyFormat, a
-// delayed swap can remove that record. The swap that merges the record deletes the value.
-func (m *Maintainer) DeleteUnlessCurrent(state *index.State, key string, value *wire.Reference, done func(error)) {
+// deleteUnlessCurrent has the requirement of CheckSuperseded.
+func (m *Maintainer) deleteUnlessCurrent(state *index.State, key string, value *wire.Reference, done func(error)) {
 	shard := state.Shard
-	if recent := state.FindRecent(key); recent != nil && index.RefersTo(recent, value) {
-		done(nil)
-		return
-	}
-	m.objects.FindRecord(m.newOperation(shard), state.FindPage(key), key, func(paged wire.Record, err error) {
-		if err == nil && !index.RefersTo(&paged, value) {
+	m.CheckSuperseded(state, key, value, func(isSuperseded bool, err error) {
+		if isSuperseded {
 			m.DeleteSuperseded(shard, value)
 		}
 		done(err)
+	})
+}
+
+// CheckSuperseded requires a state in which the write of value is settled. Unless recent or the page of key refers to
+// value there, no later state will. A page keeps its value even behind a record in recent: before wire.SafetyFormat, a
+// delayed swap can remove that record. The swap that merges the record deletes the value.
+func (m *Maintainer) CheckSuperseded(state *index.State, key string, value *wire.Reference, done func(isSuperseded bool, err error)) {
+	if recent := state.FindRecent(key); recent != nil && index.RefersTo(recent, value) {
+		done(false, nil)
+		return
+	}
+	m.objects.FindRecord(m.newOperation(state.Shard), state.FindPage(key), key, func(paged wire.Record, err error) {
+		done(err == nil && !index.RefersTo(&paged, value), err)
 	})
 }
 
@@ -37,7 +44,7 @@ func (m *Maintainer) handleReleaseValue(caller rpc.Caller, request *wire.Release
 			caller.Reply(undecided)
 			return
 		}
-		m.DeleteUnlessCurrent(state, request.Key, &request.Value, func(err error) {
+		m.deleteUnlessCurrent(state, request.Key, &request.Value, func(err error) {
 			if err != nil {
 				caller.Reply(undecided)
 			} else {
