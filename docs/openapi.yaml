@@ -1158,6 +1158,7 @@ components:
         catalog_version: {$ref: "#/components/schemas/Version"}
         confirmed_at: {type: string, format: date-time}
         tokens: {type: array, items: {$ref: "#/components/schemas/TokenRecord"}}
+        jobs: {type: array, items: {type: object, properties: {job: {type: string, format: byte}, scope: {type: string, format: byte}}}}
         next_after: {type: string}
     TokenRecord:
       type: object

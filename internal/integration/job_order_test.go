@@ -3,6 +3,9 @@ package integration
 import (
 	"net/http"
 	"net/url"
+	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,4 +54,57 @@ func TestImportThatAnUndoHasRevertedIsNoRepetition(t *testing.T) {
 	cluster.requireRun(0, "Stored 1 keys", arguments...)
 	cluster.requireRun(0, "deleted", "backup", "undo", cluster.getPath("archive"), "--token-id", publisher.id, "--since", since)
 	cluster.requireRun(1, "an undo may have reverted", arguments...)
+}
+
+func TestSuccessorRefusesTheJobsOfItsPredecessor(t *testing.T) {
+	t.Parallel()
+	old := startCluster(t, 1)
+	secret := strings.TrimSpace(old.runCommand("token create --holder publisher --role write --prefix a/"))
+	command := "import " + old.writeFile("input", formatLines(t, map[string]string{"a/key": "imported"}))
+	old.startDataCommand(secret, command).requireExit(t, 0, "")
+	requirePut(t, old.getURL(0), secret, "a/key", "later")
+	old.runCommand("cluster freeze")
+	old.startDataCommand(secret, command+" --job interrupted --timeout 1s").requireExit(t, 1, "The same command continues")
+	successor := old.startRestoredCluster()
+	old.completeMove(successor)
+	successor.runCommand("token import " + old.getPath("tokens.json"))
+	for _, flags := range []string{"", " --job interrupted"} {
+		successor.startDataCommand(secret, command+flags).requireExit(t, 1, "the move to this cluster has ended it")
+	}
+	requireValue(t, successor.getURL(0), "a/key", "later")
+	successor.startDataCommand(secret, command+" --job new").requireExit(t, 0, "")
+	requireValue(t, successor.getURL(0), "a/key", "imported")
+}
+
+func TestRestoreOfAnotherCopyOfAnArchiveIsNoRepetition(t *testing.T) {
+	t.Parallel()
+	source := startBulkCluster(t, 1)
+	for _, name := range []string{"outdated", "current"} {
+		source.applyWrites(source.client, "a/key="+name)
+		follower := source.startCommand("backup", "follow", source.getPath("archive"))
+		waitUntil(t, "the archive has the value "+name, func() bool {
+			history := startProcess(t, "backup", "history", source.getPath("archive"), "a/key")
+			<-history.exited
+			return strings.Contains(history.stdout.String(), name)
+		})
+		source.waitForArchive()
+		follower.stop(t)
+		for _, copyName := range []string{name, name + " copy"} {
+			requireNoError(t, os.CopyFS(source.getPath(copyName), os.DirFS(source.getPath("archive"))))
+		}
+	}
+	for _, flags := range [][]string{{"--delete-extra-keys"}, {"--delete-extra-keys", "--prefix", "a/"}} {
+		cluster := startBulkCluster(t, 1)
+		getArguments := func(name string, extraFlags ...string) []string {
+			return slices.Concat([]string{"backup", "restore", source.getPath(name)}, flags, extraFlags)
+		}
+		cluster.requireRun(0, "Restored", getArguments("outdated")...)
+		cluster.applyWrites(cluster.client, "a/key=later")
+		cluster.requireRun(0, "already complete", getArguments("outdated copy")...)
+		cluster.requireRun(1, "another copy of this archive", getArguments("current")...)
+		cluster.requireRun(0, "already complete", getArguments("current", "--same-input")...)
+		requireValue(t, cluster.Nodes[0].URL, "a/key", "later")
+		cluster.requireRun(0, "Restored", getArguments("current", "--job", "current")...)
+		requireValue(t, cluster.Nodes[0].URL, "a/key", "current")
+	}
 }

@@ -47,15 +47,22 @@ type Job struct {
 
 // Source describes an input before it is read, and is zero for a pipe.
 type Source struct {
-	// SampleHash is equal for equal inputs, so it only proves that two differ.
+	// SampleHash is equal for equal inputs, so it only proves that two differ. It is even only for an archive.
 	SampleHash uint32
-	// InstanceHash, if SampleHash is equal too, is equal only for one archive, or for one file that has not been modified.
+	// InstanceHash, if SampleHash is equal too, is equal only for one directory, or for one file that has not been modified.
 	InstanceHash uint32
 }
 
 // NewSource hashes the descriptions for the fields of a Source.
 func NewSource(sample, instance string) Source {
-	return Source{max(1, uint32(xxhash.Sum64String(sample))), uint32(xxhash.Sum64String(sample + instance))}
+	return Source{uint32(xxhash.Sum64String(sample)) | 1, uint32(xxhash.Sum64String(sample + instance))}
+}
+
+// NewArchiveSource is NewSource for an archive, whose copies all have its id.
+func NewArchiveSource(id, directory string) Source {
+	source := NewSource(id, directory)
+	source.SampleHash = max(2, source.SampleHash-1)
+	return source
 }
 
 func (source Source) getNumber() uint64 {
@@ -107,9 +114,9 @@ func ParseJob(record string) Job {
 	return job
 }
 
-// HasSameSource reports whether both jobs have one command, and one archive or one unmodified file.
+// HasSameSource reports whether both jobs have one command, and copies of one archive or one unmodified file.
 func (job Job) HasSameSource(other Job) bool {
-	return job.mayHaveSameSource(other) && job.Source == other.Source
+	return job.mayHaveSameSource(other) && (job.Source == other.Source || job.Source.SampleHash%2 == 0)
 }
 
 func (job Job) mayHaveSameSource(other Job) bool {

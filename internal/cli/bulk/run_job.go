@@ -90,6 +90,9 @@ func (run *Run) selectJob(list jobList) (listedJob, error) {
 	if listed, exists := list.findJob(func(listed listedJob) bool {
 		return !listed.IsOwn && listed.job.MayHaveSameInput(read) && (listed.job.InputDigest != 0 || !isFirstStart && listed.hasStartedIn(own.Shards))
 	}); exists {
+		if listed.IsAborted() {
+			return listed, listed.job.newRefusal(errJobAborted)
+		}
 		return listed, fmt.Errorf("another token has started this job at %s, and only that token can continue it. %s", listed.job.FormatStart(), NewJobAdvice)
 	}
 	if oldestIndex >= 0 {
@@ -102,15 +105,19 @@ func (run *Run) selectJob(list jobList) (listedJob, error) {
 	return listedJob{}, fmt.Errorf("the input has changed since its job started, or the cluster has lost that job. %s", NewJobAdvice)
 }
 
+var errJobAborted = errors.New(`"import abort", the recovery of a shard or the move to this cluster has ended it`)
+
+func (job Job) newRefusal(reason error) error {
+	return fmt.Errorf("the job of %s cannot be continued safely: %w. Its stored keys remain. %s", job.FormatStart(), reason, NewJobAdvice)
+}
+
 // continueJob makes listed the run of this process, unless it is complete.
 func (run *Run) continueJob(ctx context.Context, listed listedJob) error {
 	run.run, run.job, run.isResumed = &client.ImportRun{ID: listed.ID, Shards: run.run.Shards, Fence: listed.Fence + 1}, listed.job, true
-	explainRefusal := func(refusal error) error {
-		return fmt.Errorf("the job of %s cannot be continued safely: %w. Its stored keys remain. %s", listed.job.FormatStart(), refusal, NewJobAdvice)
-	}
+	explainRefusal := listed.job.newRefusal
 	switch {
 	case listed.IsAborted():
-		return explainRefusal(errors.New(`"import abort" or the recovery of a shard has ended it`))
+		return explainRefusal(errJobAborted)
 	case !listed.isFinished:
 		return run.resumeImport(ctx, explainRefusal)
 	case listed.JobShardCount < len(run.run.Shards):

@@ -93,8 +93,25 @@ func (input backupInput) readInto(ctx context.Context, command *cobra.Command, c
 
 // newJob takes the options that make a restore of this input another job.
 func (input backupInput) newJob(options ...any) (bulk.Job, error) {
-	source, err := describeSource(input.path)
+	source, err := input.describeSource()
 	return bulk.NewJob(source, append(options, "restore", input.prefix, input.time.getIdentity())...), err
+}
+
+func (input backupInput) describeSource() (bulk.Source, error) {
+	if !isDirectory(input.path) {
+		return describeFile(input.path), nil
+	}
+	id, instance, err := archive.ReadID(input.path)
+	if !input.instant.IsZero() {
+		instance = "" // The copies of an archive differ only in their newest state.
+	}
+	return bulk.NewArchiveSource(id, instance), err
+}
+
+// mayDifferFrom reports that job has read the newest state of another copy of the archive.
+func (input backupInput) mayDifferFrom(job bulk.Job, flags *importFlags) bool {
+	source, _ := input.describeSource() // The reading of the input reports an error.
+	return !flags.isSameInput && source != job.Source
 }
 
 // checkAge is bulk.Job.CheckAge if --time has an age.
@@ -109,7 +126,12 @@ func (input backupInput) checkAge(job bulk.Job) error {
 // job reads an archive at the same point.
 func (input backupInput) readJobInput(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, job *bulk.Job) (*shardsort.Sorter, backup.Summary, error) {
 	isArchive := isDirectory(input.path)
+	mayDiffer := isArchive && input.mayDifferFrom(*job, flags)
 	for input.instant = input.time.resolveTime(job.StartedAt); ; input.instant = job.Instant {
+		if mayDiffer && !input.instant.IsZero() {
+			return nil, backup.Summary{}, fmt.Errorf("the job of %s has read another copy of this archive, whose newest state was another one, of %s. "+
+				"To continue that job, add --same-input. %s", job.FormatStart(), archive.FormatTime(job.Instant), bulk.NewJobAdvice)
+		}
 		sorter, err := flags.newSorter(cluster)
 		if err != nil {
 			return nil, backup.Summary{}, err

@@ -50,7 +50,7 @@ func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFla
 			}
 		}()
 	}
-	if last.IsImported(job) {
+	if last.IsImported(job) && !input.mayDifferFrom(job, flags) {
 		return last.Complete(ctx, cluster)
 	}
 	reportResumedJob(command, job, isResumed)

@@ -32,7 +32,7 @@ func addImportFlags(command *cobra.Command) *importFlags {
 	flags := &importFlags{bulkFlags: addBulkFlags(command)}
 	flags.addParallelFlags(command)
 	flags.addJobFlag(command)
-	command.Flags().BoolVar(&flags.isSameInput, "same-input", false, "continue a command that ended while it read another copy of this file")
+	command.Flags().BoolVar(&flags.isSameInput, "same-input", false, "continue the job that has read another copy of this file or archive")
 	command.Flags().StringVar(&flags.checkpointPath, "checkpoint", "", "record the progress in `FILE`, and resume from it if it exists")
 	command.Flags().StringVar(&flags.temporaryDirectory, "temp-dir", os.TempDir(), "`DIRECTORY` with room for a sorted copy of the keys and values")
 	command.Flags().StringVar(&flags.sortMemory, "sort-memory", "256MiB", "`SIZE` of the sort buffer")

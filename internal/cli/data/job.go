@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"github.com/jorvik-press/shiftkv/internal/cli/archive"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 )
 
@@ -24,16 +23,7 @@ func (flags *bulkFlags) addJobFlag(command *cobra.Command) {
 	command.Flags().StringVar(&flags.jobName, "job", "", "a new `NAME` makes this a new job; otherwise the same command continues the earlier one")
 }
 
-// describeSource returns the source of a bulk.Job with the input at path. It is zero for a pipe or a missing file.
-func describeSource(path string) (bulk.Source, error) {
-	if isDirectory(path) {
-		id, err := archive.ReadID(path)
-		return bulk.NewSource("archive "+id, ""), err
-	}
-	return describeFile(path), nil
-}
-
-// describeFile is describeSource for a path that is no archive. It reads so little that the job still starts at once.
+// describeFile returns the source of a bulk.Job, which is zero for a pipe or a missing file. It reads so little that the job still starts at once.
 func describeFile(path string) bulk.Source {
 	file := os.Stdin
 	if path != "-" {

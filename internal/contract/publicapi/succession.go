@@ -43,8 +43,16 @@ type TokenSnapshot struct {
 	// ConfirmedAt is a time before which no revocation was complete that Tokens lacks.
 	ConfirmedAt time.Time     `json:"confirmed_at"`
 	Tokens      []TokenRecord `json:"tokens"`
+	// Jobs has those of a cluster whose retirement is complete. Only the first page has them.
+	Jobs []JobRecord `json:"jobs,omitempty"`
 	// NextAfter, unless empty, is the parameter "after" of the next page.
 	NextAfter string `json:"next_after,omitempty"`
+}
+
+// JobRecord has the fields of a wire.ImportRun with which a successor refuses the repetition of its job.
+type JobRecord struct {
+	Job   []byte `json:"job"`
+	Scope []byte `json:"scope"`
 }
 
 // TokenRecord has every field of a wire.Token but IsProvisional, which the importing cluster sets, and

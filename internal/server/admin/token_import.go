@@ -48,6 +48,9 @@ func (s *Service) ImportTokens(ctx context.Context, actor wire.Token, request ad
 		if update, result = planTokenImport(catalog, tokens, newIDSet(request.KeepTokens)); request.IsDryRun {
 			return api.CatalogUpdate{}, nil
 		}
+		if err := s.recordPredecessorJobs(ctx, request.Jobs); err != nil {
+			return update, fmt.Errorf("record the jobs of the predecessor: %w", err)
+		}
 		// A snapshot that is not final is for a lost cluster.
 		record, report := catalog.Succession, predecessorReport{allowsWrites: !isFinal || !request.IsRetirementPending}
 		if isFinal && !request.IsRetirementPending {

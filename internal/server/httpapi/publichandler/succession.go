@@ -72,6 +72,10 @@ func (handler *Handler) serveTokenSnapshot(request *listener.Request, token wire
 		if page.IsRetirementPending = catalog.Succession.IsRetired() && !handler.completeRetirement(catalog.Version); !catalog.Succession.MayPredecessorRun() {
 			page.RetiredPredecessors = catalog.Succession.Predecessors
 		}
+		if catalog.Succession.IsRetired() && !page.IsRetirementPending && !isEmpty && len(after) == 0 {
+			page.Jobs, err = handler.listJobs()
+			page.IsRetirementPending = err != nil
+		}
 		if !isEmpty {
 			addTokenPage(&page, catalog, after)
 		}
@@ -90,6 +94,13 @@ func (handler *Handler) completeRetirement(version wire.Version) bool {
 	isComplete := service.RetireShards(ctx, version) == 0
 	handler.isRetirementComplete.CompareAndSwap(false, isComplete)
 	return isComplete
+}
+
+func (handler *Handler) listJobs() ([]publicapi.JobRecord, error) {
+	ctx, cancel := context.WithTimeout(handler.node.Lifetime, retirementTimeout)
+	defer cancel()
+	service := admin.Service{Backend: handler.node.Backend, Genesis: wire.Genesis{ShardCount: handler.reader.shardCount}}
+	return service.ListJobs(ctx)
 }
 
 // addTokenPage adds the first tokens whose hashes are greater than after.
