@@ -146,6 +146,6 @@ func (a *Archive) Verify(ctx context.Context, reportProgress func(count int)) (r
 	if _, readError := tokenfile.Load(filepath.Join(a.directory, tokensName), a.key); !errors.Is(readError, fs.ErrNotExist) {
 		err = errors.Join(err, readError)
 	}
-	_, readError := loadLineages(a.directory, a.key)
+	_, _, readError := loadLineages(a.directory, a.key)
 	return result, cmp.Or(ctx.Err(), errors.Join(err, readError))
 }

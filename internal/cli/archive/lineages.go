@@ -47,7 +47,7 @@ func (l lineages) addTokens(records []publicapi.TokenRecord) error {
 // lineagesDocument is the content of the file lineagesName.
 type lineagesDocument struct {
 	Tokens []publicapi.TokenRecord `json:"tokens"`
-	// UnverifiedTokens are from a file that the follower's key had not signed. Only a reader without a key uses them.
+	// UnverifiedTokens are from an earlier release, or from a file that the follower's key had not signed. Only a reader without a key uses them.
 	UnverifiedTokens []publicapi.TokenRecord `json:"unverified_tokens,omitempty"`
 }
 
@@ -58,7 +58,7 @@ func loadLineagesDocument(directory string, key *signing.Key) (document lineages
 	case errors.Is(err, fs.ErrNotExist):
 		return document, nil, nil
 	case err == nil && bytes.HasPrefix(content, []byte("[")): // Earlier releases stored only the list.
-		err = json.Unmarshal(content, &document.Tokens)
+		err = json.Unmarshal(content, &document.UnverifiedTokens)
 	case err == nil:
 		err = json.Unmarshal(content, &document)
 	}
@@ -69,17 +69,18 @@ func describeLineagesError(directory string, err error) error {
 	return fmt.Errorf("read %q: %w. If you delete it, an undo lists the revoked tokens whose creators are unknown", filepath.Join(directory, lineagesName), err)
 }
 
-// loadLineages returns the tokens for which key vouches, or all if it is nil.
-func loadLineages(directory string, key *signing.Key) (lineages, error) {
+// loadLineages returns the tokens for which key vouches, or all if it is nil. unverified has those of them that an earlier
+// release may have stored, which drops the local chain of an imported token.
+func loadLineages(directory string, key *signing.Key) (loaded, unverified lineages, _ error) {
 	document, signatureErr, err := loadLineagesDocument(directory, key)
 	if err = cmp.Or(err, signatureErr); err != nil {
-		return nil, describeLineagesError(directory, err)
+		return nil, nil, describeLineagesError(directory, err)
 	}
-	if key == nil {
-		document.Tokens = append(document.UnverifiedTokens, document.Tokens...)
+	if unverified = (lineages{}); key == nil {
+		err = unverified.addTokens(document.UnverifiedTokens)
 	}
-	loaded := lineages{}
-	return loaded, loaded.addTokens(document.Tokens)
+	loaded = maps.Clone(unverified)
+	return loaded, unverified, cmp.Or(err, loaded.addTokens(document.Tokens))
 }
 
 // saveLineages adds the tokens of snapshot to the file, and signs it with key.

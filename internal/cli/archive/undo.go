@@ -21,8 +21,10 @@ type UndoOptions struct {
 	TokenIDs     []string
 	KeepsCreated bool
 	OwnTokenID   string
-	Since        time.Time
-	Prefix       string
+	// IsSuccessor means that the cluster may have imported tokens.
+	IsSuccessor bool
+	Since       time.Time
+	Prefix      string
 	// IsJobComplete means that the undo has no writer although it is no dry run, so it still saves its record.
 	IsJobComplete bool
 	// ReportKey is called once for each key, and never concurrently. lastWriter is the ID of the last token that the archive has for it.
@@ -165,7 +167,7 @@ func (a *Archive) prepareUndo(ctx context.Context, source Source, clusterID stri
 		return nil, err
 	}
 	planner := a.newUndoPlanner(options, earlierUndos, result)
-	if planner.known, err = loadLineages(a.directory, a.key); err != nil {
+	if planner.known, planner.unverified, err = loadLineages(a.directory, a.key); err != nil {
 		return nil, err
 	}
 	return planner, planner.selectTokens(ctx, source)

@@ -23,8 +23,8 @@ type undoPlanner struct {
 	archive *Archive
 	options UndoOptions
 	result  *UndoResult
-	// known has the tokens of the archive, and current those of the cluster.
-	known, current lineages
+	// known has the tokens of the archive, and current those of the cluster. unverified is the result of loadLineages.
+	known, current, unverified lineages
 	// isSelected is indexed by token ID, and reports that its changes are undone.
 	isSelected   map[string]bool
 	earlierUndos undoRecords
@@ -78,7 +78,10 @@ func (planner *undoPlanner) hasRevokedWriter(change Change) bool {
 // isUntraced reports that an unknown token may be a descendant of a selected one, or even with KeepsCreated a replacement.
 func (planner *undoPlanner) isUntraced(tokenID string) bool {
 	_, isKnown := planner.known[tokenID]
-	return !isKnown && tokenID != "" && slices.ContainsFunc(planner.options.TokenIDs, planner.known.mayHaveCreatedTokens)
+	_, isUnverified := planner.unverified[tokenID]
+	_, isValid := planner.current[tokenID]
+	mayLackImporter := isUnverified && !isValid && planner.options.IsSuccessor && !planner.options.KeepsCreated
+	return (!isKnown || mayLackImporter) && tokenID != "" && slices.ContainsFunc(planner.options.TokenIDs, planner.known.mayHaveCreatedTokens)
 }
 
 // selectTokens combines the cluster's current tokens with those that the archive has seen.

@@ -118,7 +118,7 @@ func (command *undoCommand) undoChanges(ctx context.Context, cluster bulk.Cluste
 	if err != nil {
 		return err
 	}
-	command.options.OwnTokenID = admin.GetTokenID(auth.HashSecret(secret))
+	command.options.OwnTokenID, command.options.IsSuccessor = admin.GetTokenID(auth.HashSecret(secret)), len(cluster.Sharding.GetPredecessors()) > 0
 	opened, err := openSignedArchive(command.Command, directory, command.temporaryDirectory)
 	if err != nil {
 		return err
