@@ -108,3 +108,15 @@ func TestRestoreOfAnotherCopyOfAnArchiveIsNoRepetition(t *testing.T) {
 		requireValue(t, cluster.Nodes[0].URL, "a/key", "current")
 	}
 }
+
+func TestRestoreOfAPrefixFailsIfItKeepsTheExtraKeysOfAnUnfinishedImport(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	cluster.applyWrites(cluster.client, "a/key=backup")
+	cluster.requireRun(0, "", "backup", "create", cluster.getPath("backup"))
+	id := cluster.startImport()
+	endpoints := cluster.startInterceptingProxy(isImportRequest, func() {
+		cluster.requireRun(0, "", "import", cluster.writeInput("wrong", "wrong", "a/extra"), "--id", id)
+	})
+	cluster.requireRun(1, "earlier import "+id, "backup", "restore", cluster.getPath("backup"), "--prefix", "a/", "--delete-extra-keys", endpoints)
+}

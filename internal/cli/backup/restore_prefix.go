@@ -27,9 +27,9 @@ func RestorePrefix(ctx context.Context, cluster bulk.Cluster, run *bulk.Run, sum
 			return totals, fmt.Errorf("%w: %w", ErrNothingRestored, run.Fail(ctx, &totals.ImportTotals, err))
 		}
 	}
-	imported, err := run.ImportAndDelete(ctx, sorter, options.ImportOptions, func() (err error) {
+	imported, err := run.ImportAndDelete(ctx, sorter, options.ImportOptions, func() (_ bool, err error) {
 		totals.ExtraKeyCount, totals.DeletedCount, err = job.deleteUnchangedKeys(ctx, run)
-		return err
+		return options.DeleteExtraKeys && totals.DeletedCount < totals.ExtraKeyCount, err
 	})
 	totals.ImportTotals = imported
 	return totals, err

@@ -206,7 +206,7 @@ func (run *Run) Import(ctx context.Context, sorter *shardsort.Sorter, options Im
 
 // ImportAndDelete is Import, and calls deleteKeys, unless it is nil, before the end. Many deletions would keep the run from
 // storing keys, so they come last, and a repetition that finds them begun stores nothing.
-func (run *Run) ImportAndDelete(ctx context.Context, sorter *shardsort.Sorter, options ImportOptions, deleteKeys func() error) (totals ImportTotals, err error) {
+func (run *Run) ImportAndDelete(ctx context.Context, sorter *shardsort.Sorter, options ImportOptions, deleteKeys func() (hasSkippedKeys bool, _ error)) (totals ImportTotals, err error) {
 	options.run = run.run
 	job := run.job
 	if job.InputDigest == 0 {
@@ -221,7 +221,9 @@ func (run *Run) ImportAndDelete(ctx context.Context, sorter *shardsort.Sorter, o
 			err = run.AnnounceWrites(ctx)
 		}
 		if err == nil {
-			err = deleteKeys()
+			var hasSkippedKeys bool
+			hasSkippedKeys, err = deleteKeys()
+			mayHaveSkippedKeys = mayHaveSkippedKeys || hasSkippedKeys
 		}
 	}
 	if err == nil && run.hasJob() && !options.IfAbsent && mayHaveSkippedKeys {
