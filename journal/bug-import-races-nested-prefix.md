@@ -1,10 +1,21 @@
-# A concurrent import escapes a revocation within a nested prefix
+# A concurrent import escaped a revocation within a nested prefix
 
-Open. It was found by an independent test of imported tokens.
+Fixed. It was found by an independent test of imported tokens.
 
-A token for `herald/desk/` revokes a holder while an import commits that holder's record for `herald/desk/a/`. Both requests got 200, and the token wrote, in 2 of 30 trials.
+**Symptom.** A token for `herald/desk/` revoked a holder while an import committed that holder's record for `herald/desk/a/`. Both requests got 200, and the token wrote, in 2 of 30 trials.
 
-The commit of an import depends only on the subjects of each record's first prefix, and of that prefix's first segment (`listImportDependencies`).
-A dependency for every length of every prefix would multiply the size of the commit. One for the holder alone would let a token with a prefix fail imports continually. Neither was built.
+**Cause.** The commit of an import depended only on the subjects of each record's first prefix, and of that prefix's first segment (`listImportDependencies`).
 
-A repetition of the revocation after the import ends the token. The expected-failure test is `TestConcurrentImportObeysARevocationWithinANestedPrefix`.
+**Fix.** The invariant is that every revocation which could select a record commits a dependency of its import.
+
+| Dependency | Verdict |
+|---|---|
+| Every length of every prefix | It multiplies the size of each commit. |
+| The name alone | A token with a prefix can fail the import continually. |
+| The name until it has been revoked once, and then every length | Chosen. The usual commit has one subject for each name, and a thief can commit each dependency only once. |
+
+The names include those for revocations by ID, which replaces their use of the global fence.
+
+**Cost.** Above 8,192 subjects of scopes in one batch, the remaining records depend on the name alone. That is safe, but a thief can then delay the import until their token is revoked.
+
+**Tests.** `TestConcurrentImportObeysARevocationWithinANestedPrefix` and `TestRevocationsWithinEverNewPrefixesFailAnImportOnlyOnce`.

@@ -53,7 +53,7 @@ command's own selection of stored tokens. The source did not shrink, because the
 
 - Tokens that an earlier release has imported have no local chain.
 - An export has both chains, for `backup undo` and `--revoked`. The next import replaces the local one, so that cluster no longer knows the earlier importer. Offboard before the export.
-- A second independent test found [revocations that an import ignored](bug-import-ignores-unrecorded-revocations.md), and three bugs that are open: [a race](bug-import-races-nested-prefix.md), and the loss of kept tokens through [an earlier command line](bug-earlier-command-line-revokes-imports.md) or [`--revoked-holder`](bug-revoked-holder-drops-kept-imports.md).
+- A second independent test found [revocations that an import ignored](bug-import-ignores-unrecorded-revocations.md), and three more bugs, which are fixed too: [a race](bug-import-races-nested-prefix.md), and the loss of kept tokens through [an earlier command line](bug-earlier-command-line-revokes-imports.md) or [`--revoked-holder`](bug-revoked-holder-drops-kept-imports.md).
 - An unrestricted token can revoke the operator's token first.
 
 ## The model test

@@ -83,7 +83,7 @@ your own token. What the cluster's first token created is selected only by --hol
 	isFinish := command.Flags().Bool("finish", false, "only complete earlier revocations")
 	isJSON := addJSONFlag(command)
 	return setWaitingRunner(command, func(ctx context.Context, s *session, ids []string) error {
-		options.request.IDs = ids
+		options.request.IDs, options.request.RevokesImports = ids, len(options.request.Holders) > 0
 		if len(ids)+len(options.request.Holders) == 0 && !options.request.Expired && options.newTokenPath == "" && !*isFinish {
 			return errors.New("name the tokens to revoke: give their IDs, --holder or --expired")
 		}
@@ -134,6 +134,16 @@ func (s *session) finishRevocation(ctx context.Context, revocation adminapi.Revo
 	return nil
 }
 
+// sendRevocation omits RevokesImports for a node of the previous release, which rejects that field, and knows no importers.
+func sendRevocation(ctx context.Context, client *adminapi.Client, request adminapi.RevokeTokensRequest) (adminapi.Revocation, error) {
+	revocation, err := adminapi.RevokeTokens.Send(ctx, client, request)
+	if request.RevokesImports && errors.Is(err, publicapi.ErrMalformedRequest) {
+		request.RevokesImports = false
+		return adminapi.RevokeTokens.Send(ctx, client, request)
+	}
+	return revocation, err
+}
+
 func (s *session) commitRevocation(ctx context.Context, options revokeOptions) (adminapi.Revocation, error) {
 	request := options.request
 	var secret string
@@ -144,7 +154,9 @@ func (s *session) commitRevocation(ctx context.Context, options revokeOptions) (
 		}
 	}
 	if request.IsDryRun || secret == "" && len(request.IDs)+len(request.Holders)+len(request.ListedRoles) == 0 {
-		return sendAction(ctx, s, adminapi.RevokeTokens, request)
+		return callAdmin(ctx, s, func(client *adminapi.Client, ctx context.Context) (adminapi.Revocation, error) {
+			return sendRevocation(ctx, client, request)
+		})
 	}
 	if _, err := os.Lstat(options.newTokenPath); err == nil {
 		return adminapi.Revocation{}, fmt.Errorf("%[1]s already exists, and may hold your only valid token. If \"shiftkv token list --token-file %[1]s\" works, "+
@@ -157,7 +169,7 @@ func (s *session) commitRevocation(ctx context.Context, options revokeOptions) (
 		if preview == nil {
 			dryRun := request
 			dryRun.IsDryRun = true
-			selection, err := adminapi.RevokeTokens.Send(ctx, client, dryRun)
+			selection, err := sendRevocation(ctx, client, dryRun)
 			if err == nil && secret != "" {
 				// The new secret is durable before the old one stops working.
 				err = config.CreateFile(options.newTokenPath, []byte(secret+"\n"), 0o600)
@@ -167,7 +179,7 @@ func (s *session) commitRevocation(ctx context.Context, options revokeOptions) (
 			}
 			preview = &selection
 		}
-		return adminapi.RevokeTokens.Send(ctx, client, request)
+		return sendRevocation(ctx, client, request)
 	})
 	if preview == nil {
 		return revocation, err

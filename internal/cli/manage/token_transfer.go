@@ -87,7 +87,7 @@ That imports only the tokens whose one role is write. A later import of a final 
 	flags.StringSliceVar(&options.revocation.IDs, "revoked", nil, "leave out the tokens with these `IDS`, their replacements and what they created")
 	flags.StringArrayVar(&options.revocation.Holders, "revoked-holder", nil, "leave out every token that this person held or issued; repeatable")
 	flags.BoolVar(&options.revocation.KeepsCreated, "keep-created", false, "import the tokens that those of --revoked created")
-	flags.StringSliceVar(&options.keptIDs, "keep-token", nil, "after an offboarding, confirm that the person has no copy of the tokens with these `IDS`, or of those that they created; also keeps a listed token that may have been revoked")
+	flags.StringSliceVar(&options.keptIDs, "keep-token", nil, "after an offboarding, confirm that the person has no copy of the tokens with these `IDS`, or of those that they created; also keeps a listed token that may have been revoked, and what the token of a --revoked-holder has imported")
 	flags.BoolVar(&options.acceptsLaterRevocations, "accept-later-revocations", false, "accept a file that is not final: a token that was revoked later, and is not left out, works again")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and count the tokens, but store none")
 	signing.AddVerificationFlags(command)
@@ -215,6 +215,7 @@ func (s *session) selectImportedTokens(
 			return nil, revocation, err
 		}
 	}
+	options.revocation.KeepTokens = options.keptIDs
 	selection, err := admin.SelectImportedTokens(tokens, options.revocation)
 	if err == nil {
 		err = s.checkImportRevocation(ctx, selection, options.revocation.IDs)

@@ -136,8 +136,10 @@ type RevokeTokensRequest struct {
 	IDs          []string `json:"ids"`
 	KeepsCreated bool     `json:"keep_created,omitempty"`
 	// Holders selects the tokens that these people held or issued, directly or through other tokens.
-	// It also selects what those have imported, except with IsOffboarding, whose review lists that.
-	Holders []string `json:"holders"`
+	// If those have imported tokens, the request needs RevokesImports or AcceptsUnknownNames, which select them too, or
+	// IsOffboarding, whose review lists them.
+	Holders        []string `json:"holders"`
+	RevokesImports bool     `json:"revoke_imports,omitempty"`
 	// ListedRoles selects each token that has one of these roles, and that a review with KeepTokens would list afterwards.
 	// What it has created until then is not selected.
 	ListedRoles []string `json:"listed_roles,omitempty"`

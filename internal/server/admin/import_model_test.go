@@ -64,7 +64,7 @@ func (revocation expectedRevocation) selectsToken(token *expectedToken, followsI
 
 func (revocation expectedRevocation) buildRequest() adminapi.RevokeTokensRequest {
 	if revocation.target == nil {
-		return adminapi.RevokeTokensRequest{Holders: []string{revocation.holder}}
+		return adminapi.RevokeTokensRequest{Holders: []string{revocation.holder}, RevokesImports: true}
 	}
 	return adminapi.RevokeTokensRequest{IDs: []string{GetTokenID(revocation.target.record.Hash)}, KeepsCreated: revocation.keepsCreated}
 }

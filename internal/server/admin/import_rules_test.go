@@ -166,7 +166,7 @@ func TestFinalRecordOfAProvisionalTokenEndsWithItsImporter(t *testing.T) {
 		backend := newTableBackend(rootToken, contractor, importer)
 		importRecords(t, backend, rootToken, false, record)
 		importRecords(t, backend, importer, true, record)
-		requireRevocation(t, backend, rootToken, adminapi.RevokeTokensRequest{Holders: []string{"contractor"}})
+		requireRevocation(t, backend, rootToken, adminapi.RevokeTokensRequest{Holders: []string{"contractor"}, RevokesImports: true})
 		requireStored(t, backend, record, false)
 	})
 }

@@ -26,6 +26,9 @@ const fenceSubject = "holder/" + issuerSeparator + "fence"
 // maxScopeSubjectCount bounds what one request of a token with several prefixes adds to the catalog.
 const maxScopeSubjectCount = maxPrefixCount
 
+// maxScopeDependencyCount bounds what the subjects of scopes add to the commit of an import, at about 40 bytes each.
+const maxScopeDependencyCount = 8192
+
 func getMarkerHash(id string, kind byte) (hash wire.Digest) {
 	idBytes, _ := hex.DecodeString(id) // The callers check isTokenID.
 	copy(hash[:], idBytes)
@@ -92,10 +95,7 @@ func addRevocationMarkers(update *api.CatalogUpdate, catalog api.Catalog, actor 
 				}
 			}
 		}
-		// An imported token is revoked only once, so actor cannot fail imports continually.
-		if update.Subjects = planScopeSubjects(catalog, actor, names); len(update.Subjects) > 0 && slices.ContainsFunc(revoked, isImported) {
-			update.Subjects = append(update.Subjects, fenceSubject)
-		}
+		update.Subjects = planScopeSubjects(catalog, actor, names)
 		clear(lineages)
 		for _, token := range revoked {
 			isSelected := token != actor || isRequested[GetTokenID(actor.Hash)]
@@ -162,7 +162,8 @@ func hasUnscopedRevocation(history api.CatalogHistory, name string) bool {
 // getMarkerName replaces a marker for a token with prefixes: its revocation of id is recorded like that of a holder with this name.
 func getMarkerName(id string, kind byte) string { return fmt.Sprintf("\x00%d/%s", kind, id) }
 
-// planScopeSubjects returns the new subjects for the revocation of names by an actor with prefixes, in a successor.
+// planScopeSubjects returns the subjects for the revocation of names by an actor with prefixes, in a successor. If one
+// is new, they include each getDelegateSubject.
 func planScopeSubjects(catalog api.Catalog, actor wire.Token, names []string) (subjects []string) {
 	if actor.Prefix == "" || len(catalog.Succession.Predecessors) == 0 {
 		return nil
@@ -170,7 +171,7 @@ func planScopeSubjects(catalog api.Catalog, actor wire.Token, names []string) (s
 	prefixes := actor.GetPrefixes()
 	isScoped := len(prefixes) == 1 || len(prefixes)*len(names) <= maxScopeSubjectCount
 	for _, name := range names {
-		if subjects = append(subjects, getDelegateSubject(name)); !isScoped || hasUnscopedRevocation(catalog.History, name) {
+		if !isScoped || hasUnscopedRevocation(catalog.History, name) {
 			subjects = append(subjects, getUnscopedSubject(name))
 		}
 		if isScoped {
@@ -180,24 +181,41 @@ func planScopeSubjects(catalog api.Catalog, actor wire.Token, names []string) (s
 			}
 		}
 	}
-	slices.Sort(subjects)
-	return slices.DeleteFunc(slices.Compact(subjects), func(subject string) bool { return catalog.History.GetSubjectVersion(subject) != 0 })
+	if subjects = slices.DeleteFunc(subjects, func(subject string) bool { return catalog.History.GetSubjectVersion(subject) != 0 }); len(subjects) > 0 {
+		for _, name := range names {
+			subjects = append(subjects, getDelegateSubject(name))
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(subjects)))
 }
 
-// listImportDependencies returns the subjects whose commit fails a concurrent import of tokens. A token with a prefix
-// can commit each of them only once.
-func listImportDependencies(tokens []wire.Token) []string {
-	subjects := map[string]bool{fenceSubject: true}
+// listImportDependencies returns the subjects whose commit fails a concurrent import of tokens. Every revocation that could
+// select a token commits one of them.
+//
+// A name's getDelegateSubject covers all prefixes, but a token with a prefix can commit it continually. So once it is committed,
+// the subjects of each scope replace it, as far as maxScopeDependencyCount allows. Those can be committed only once.
+func listImportDependencies(history api.CatalogHistory, tokens []wire.Token) []string {
+	subjects, remainingCount := map[string]bool{fenceSubject: true}, maxScopeDependencyCount
 	for _, token := range tokens {
 		if token.Prefix == "" {
 			continue
 		}
-		firstSegment := token.Prefix[:strings.IndexByte(token.Prefix, '/')+1]
-		for _, name := range getPeople(token, false) {
-			subjects[getUnscopedSubject(name)] = true
-			if subjects[getScopeSubject(name, token.Prefix)] = true; firstSegment != "" {
-				subjects[getScopeSubject(name, firstSegment)] = true
+		prefixes := token.GetPrefixes()
+		scopeCount := len(strings.Join(prefixes, ""))
+		for _, name := range listRevocableNames(token) {
+			subject := getDelegateSubject(name)
+			if history.GetSubjectVersion(subject) == 0 || scopeCount > remainingCount {
+				subjects[subject] = true
+				continue
 			}
+			previousCount := len(subjects)
+			subjects[getUnscopedSubject(name)] = true
+			for _, prefix := range prefixes {
+				for length := range len(prefix) {
+					subjects[subject+prefix[:length+1]] = true
+				}
+			}
+			remainingCount -= len(subjects) - previousCount
 		}
 	}
 	return slices.Sorted(maps.Keys(subjects))
@@ -207,6 +225,8 @@ func listImportDependencies(tokens []wire.Token) []string {
 type recordedRevocations struct {
 	history      api.CatalogHistory
 	hasTombstone map[wire.Digest]bool
+	// hasTombstoneID has the IDs of those hashes.
+	hasTombstoneID idSet
 	// isRevoked has the IDs of all markers, and isRevokedAncestor those that select descendants too.
 	isRevoked, isRevokedAncestor idSet
 	// hasLegacyTombstone has the IDs and lineages that were revoked before wire.SafetyFormat, with or without descendants.
@@ -214,12 +234,13 @@ type recordedRevocations struct {
 }
 
 func loadRecordedRevocations(history api.CatalogHistory) recordedRevocations {
-	revocations := recordedRevocations{history, map[wire.Digest]bool{}, idSet{}, idSet{}, idSet{}}
+	revocations := recordedRevocations{history, map[wire.Digest]bool{}, idSet{}, idSet{}, idSet{}, idSet{}}
 	finalizationVersion := history.GetSubjectVersion(finalizationSubject)
 	for hash, lineageID := range history.VisitRevokedTokens {
 		switch id := GetTokenID(hash); {
 		case !isMarkerHash(hash):
-			if revocations.hasTombstone[hash] = true; finalizationVersion != 0 && history.GetTombstoneVersion(hash) < finalizationVersion {
+			revocations.hasTombstone[hash], revocations.hasTombstoneID[id] = true, true
+			if finalizationVersion != 0 && history.GetTombstoneVersion(hash) < finalizationVersion {
 				revocations.hasLegacyTombstone[id], revocations.hasLegacyTombstone[lineageID] = true, true
 			}
 		case hash[len(hash)-1] == keepCreatedMarker:
@@ -265,7 +286,7 @@ func listRevocableNames(token wire.Token) []string {
 // isHolderRevoked reports whether the revocations of name cover each of prefixes.
 func (revocations recordedRevocations) isHolderRevoked(name string, prefixes []string) bool {
 	isCommitted := func(subject string) bool { return revocations.history.GetSubjectVersion(subject) != 0 }
-	if isCommitted(getHolderSubject(name)) {
+	if isCommitted(getHolderSubject(name)) || isCommitted(getHolderSubject("")+foldCase(name)) {
 		return true
 	}
 	subject := getDelegateSubject(name)

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -137,6 +138,7 @@ func planTokenImport(catalog api.Catalog, tokens []wire.Token, isKept idSet) (up
 	for _, token := range tokens {
 		storedTokens[token.Hash] = nil
 	}
+	revocations, hasOffboarded := loadRecordedRevocations(catalog.History), getKeyCutoff(catalog) != 0
 	addStoredToken := func(token wire.Token) {
 		if _, isRequested := storedTokens[token.Hash]; isRequested {
 			storedTokens[token.Hash] = new(token)
@@ -144,16 +146,16 @@ func planTokenImport(catalog api.Catalog, tokens []wire.Token, isKept idSet) (up
 		for _, id := range getOwnIDs(token) {
 			isUsed[id], isUsedWithPrefix[id] = true, token.Prefix != ""
 		}
-		// A revoked creator that this cluster has observed keeps its ID while it has descendants.
+		// A revoked creator that this cluster has observed keeps its ID while it has descendants. A token that an earlier
+		// release has imported names creators that it has not observed.
 		view := token.GetLocalView()
 		for _, id := range slices.Concat(view.Ancestors.GetIDs(), view.AncestorLineages.GetIDs()) {
-			isUsed[id] = true
+			isUsed[id] = isUsed[id] || revocations.hasTombstoneID[id]
 		}
 	}
 	for token := range catalog.Tokens {
 		addStoredToken(token)
 	}
-	revocations, hasOffboarded := loadRecordedRevocations(catalog.History), getKeyCutoff(catalog) != 0
 	for _, token := range tokens {
 		switch stored := storedTokens[token.Hash]; {
 		case stored != nil:
@@ -176,7 +178,7 @@ func planTokenImport(catalog api.Catalog, tokens []wire.Token, isKept idSet) (up
 			addStoredToken(token)
 		}
 	}
-	update.Dependencies = listImportDependencies(update.PutTokens)
+	update.Dependencies = listImportDependencies(catalog.History, update.PutTokens)
 	return update, result
 }
 
@@ -192,7 +194,8 @@ type ImportSelection struct {
 	Unmatched adminapi.RevokeTokensRequest
 }
 
-// SelectImportedTokens applies request, the revocations that a file lacks, to its tokens.
+// SelectImportedTokens applies request, the revocations that a file lacks, to its tokens. Its KeepTokens decides
+// on those that its Holders have imported.
 func SelectImportedTokens(tokens []wire.Token, request adminapi.RevokeTokensRequest) (result ImportSelection, _ error) {
 	isUsed := idSet{}
 	for _, token := range slices.SortedStableFunc(slices.Values(tokens), func(first, second wire.Token) int { return cmp.Compare(first.CreatedAt, second.CreatedAt) }) {
@@ -202,10 +205,14 @@ func SelectImportedTokens(tokens []wire.Token, request adminapi.RevokeTokensRequ
 			isUsed[id], result.Tokens = true, append(result.Tokens, token)
 		}
 	}
-	request.AcceptsUnknownNames = true
-	selection, err := selectTokens(api.Catalog{}, result.Tokens, wire.Token{}, request, 0)
-	result.Unmatched = adminapi.RevokeTokensRequest{KeepsCreated: request.KeepsCreated, IsDryRun: true}
-	result.Unmatched.IDs, result.Unmatched.Holders = findUnmatchedNames(selection.tokens, request)
+	isKept := newIDSet(request.KeepTokens)
+	request.AcceptsUnknownNames, request.KeepTokens = true, nil
+	withoutImports := request
+	withoutImports.IsOffboarding = true
+	selection, err := selectTokens(api.Catalog{}, result.Tokens, wire.Token{}, withoutImports, 0)
+	result.Unmatched = adminapi.RevokeTokensRequest{KeepsCreated: request.KeepsCreated, RevokesImports: true, IsDryRun: true}
+	result.Unmatched.IDs, _ = findUnmatchedNames(selection.tokens, request)
+	_, result.Unmatched.Holders = findUnmatchedNames(result.Tokens, request)
 	result.Revocation, result.Revocation.IDs = request, slices.Clone(request.IDs)
 	matchesHolder, isRequested, isExcluded := newHolderMatcher(request.Holders, false), newIDSet(request.IDs), map[wire.Digest]bool{}
 	for _, token := range selection.tokens {
@@ -215,5 +222,22 @@ func SelectImportedTokens(tokens []wire.Token, request adminapi.RevokeTokensRequ
 		}
 	}
 	result.Tokens = slices.DeleteFunc(result.Tokens, func(token wire.Token) bool { return isExcluded[token.Hash] })
-	return result, err
+	return result, cmp.Or(err, checkEarlierImports(result.Tokens, request.Holders, isKept))
+}
+
+// checkEarlierImports refuses tokens if one of holders has imported one without a decision. The predecessor may have revoked
+// it or, in an offboarding, kept it, and an exclusion is final. An importer is kept by an ID that none of tokens has.
+func checkEarlierImports(tokens []wire.Token, holders []string, isKept idSet) error {
+	matchesImporter, isRemaining, undecidedIDs, undecidedCount := newHolderMatcher(holders, true), collectOwnIDs(tokens), idSet{}, 0
+	for _, token := range tokens {
+		ids := slices.DeleteFunc(token.LocalAncestors.GetIDs(), func(id string) bool { return isRemaining[id] })
+		if ids = slices.Insert(ids, 0, GetTokenID(token.Hash)); matchesImporter(token) && !isKept.containsAny(ids) {
+			undecidedIDs[ids[len(ids)-1]], undecidedCount = true, undecidedCount+1
+		}
+	}
+	if undecidedCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("a person of --revoked-holder has imported %d of these tokens into the predecessor. If their offboarding has kept those, add --keep-token %[2]s. "+
+		"To leave them out permanently, add --revoked %[2]s, without --keep-created", undecidedCount, strings.Join(slices.Sorted(maps.Keys(undecidedIDs)), ","))
 }

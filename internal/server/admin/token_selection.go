@@ -23,7 +23,8 @@ func selectTokens(
 ) (selection tokenSelection, _ error) {
 	views := appendLocalViews(stored, actor)
 	lineageIDs, untracedIDs := findRevokedLineages(catalog, views, request.IDs)
-	matchesID, matchesHolder := newIDMatcher(stored, actor, request, lineageIDs...), newHolderMatcher(request.Holders, !request.IsOffboarding)
+	matchesID, matchesHolder := newIDMatcher(stored, actor, request, lineageIDs...), newHolderMatcher(request.Holders, (request.RevokesImports || request.AcceptsUnknownNames) && !request.IsOffboarding)
+	matchesImporter := newHolderMatcher(request.Holders, !request.IsOffboarding)
 	isListed := newIDSet(listedIDs)
 	if len(request.ListedRoles) > 0 && request.ReplacementSHA256 != "" {
 		isListed[GetTokenID(actor.Hash)] = true // A review would list what a copy of it creates concurrently.
@@ -33,6 +34,11 @@ func selectTokens(
 		// The commit also deletes what a suspect token has created since this catalog.
 		isSuspect := matchesHolder(token) || len(isListed) > 0 && isListed[GetTokenID(token.Hash)]
 		isNamed := isSuspect || matchesID(token)
+		if !isNamed && matchesImporter(token) {
+			// The command line of format 7 sends the same request for an offboarding, which must keep the token.
+			return selection, adminapi.ErrRefused.WithDetail(`nothing has changed, because the holder has imported tokens, such as %s, which "token revoke" ends and "offboard" lists: `+
+				"use the command line of this release, or set revoke_imports or offboarding", GetTokenID(token.Hash))
+		}
 		if isNamed && !isInScope {
 			return selection, publicapi.ErrForbidden.WithDetail("token %s is outside the prefix of your token", GetTokenID(token.Hash))
 		}

@@ -91,14 +91,17 @@ func countDecomposedCharacters(name string) (count int) {
 }
 
 // foldName returns equal results for exactly the names that IsSamePerson equates.
-func foldName(name string) string {
+func foldName(name string) string { return foldCase(removeInvisibleCharacters(name)) }
+
+// foldCase is the foldName of the releases before wire.SafetyFormat, whose subjects remain in the catalog.
+func foldCase(name string) string {
 	return strings.Map(func(character rune) rune {
 		least := character
 		for other := unicode.SimpleFold(character); other != character; other = unicode.SimpleFold(other) {
 			least = min(least, other)
 		}
 		return least
-	}, norm.NFKC.String(removeInvisibleCharacters(name)))
+	}, norm.NFKC.String(name))
 }
 
 // isFirstToken reports whether token is that of the cluster file, or replaced it under format version 1 or 2.

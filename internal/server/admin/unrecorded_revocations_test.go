@@ -4,14 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/auth"
 )
 
 func getTableCatalog(backend *tableBackend) (catalog api.Catalog) {
@@ -26,10 +27,6 @@ func commitLegacyRevocation(backend *tableBackend, token wire.Token) {
 	catalog := getTableCatalog(backend)
 	catalog.Settings.Format = wire.SafetyFormat - 1
 	backend.UpdateCatalog(api.CatalogUpdate{Subjects: planFinalizationSubjects(catalog)}, func(wire.Version, error) {})
-}
-
-func isTokenStored(backend *tableBackend, token wire.Token) bool {
-	return slices.ContainsFunc(backend.listTokens(), func(stored wire.Token) bool { return stored.Hash == token.Hash })
 }
 
 func TestImportListsATokenThatMayHaveBeenRevokedUnlessItsOwnIDIsKept(t *testing.T) {
@@ -100,20 +97,82 @@ func TestImportedCallerSparesNoImportOfARevokedImporter(t *testing.T) {
 }
 
 func TestConcurrentImportObeysARevocationWithinANestedPrefix(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		delegate, record := issueToken(t, rootToken, "desk", wire.AllRoles), issueToken(t, predecessorRootToken, "writer", wire.RoleWrite)
-		local := issueToken(t, delegate, "Writer", wire.RoleWrite)
-		delegate.Prefix, local.Prefix, record.Prefix = "herald/desk/", "herald/desk/", "herald/desk/a/"
-		backend := newTableBackend(rootToken, delegate, local)
-		backend.beforeCommit = sync.OnceFunc(func() {
-			requireRevocation(t, backend, delegate, adminapi.RevokeTokensRequest{Holders: []string{"writer"}})
+	for name, test := range map[string]struct {
+		recordPrefixes []string
+		// earlierPrefix, unless empty, is the scope of a revocation before the import.
+		earlierPrefix string
+		// longRecordCount records with long prefixes precede the record.
+		longRecordCount int
+	}{
+		"first revocation": {[]string{"herald/desk/a/"}, "", 0},
+		"later revocation": {[]string{"herald/desk/a/"}, "gazette/", 0},
+		"second prefix":    {[]string{"gazette/", "herald/desk/a/"}, "gazette/", 0},
+		"many scopes":      {[]string{"herald/desk/" + strings.Repeat("x", 1000)}, "gazette/", maxScopeDependencyCount / 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				record, backend := issueToken(t, predecessorRootToken, "writer", wire.RoleWrite), newTableBackend(rootToken)
+				var records []wire.Token
+				for index := range test.longRecordCount {
+					long := record
+					long.Prefix, long.Hash[1] = fmt.Sprint(index, strings.Repeat("x", 1000)), long.Hash[1]+byte(index+1)
+					records = append(records, long)
+				}
+				record.SetPrefixes(test.recordPrefixes)
+				revokeWithinPrefix := func(prefix string) {
+					delegate := issueToken(t, rootToken, "desk of "+prefix, wire.AllRoles)
+					local := issueToken(t, delegate, "Writer", wire.RoleWrite)
+					delegate.Prefix, local.Prefix, local.Hash[0] = prefix, prefix, prefix[0]
+					backend.UpdateCatalog(api.CatalogUpdate{PutTokens: []wire.Token{delegate, local}}, func(wire.Version, error) {})
+					requireRevocation(t, backend, delegate, adminapi.RevokeTokensRequest{Holders: []string{"writer"}})
+				}
+				if test.earlierPrefix != "" {
+					revokeWithinPrefix(test.earlierPrefix)
+				}
+				backend.beforeCommit = sync.OnceFunc(func() { revokeWithinPrefix("herald/desk/") })
+				importRecords(t, backend, rootToken, true, append(records, record)...)
+				requireStored(t, backend, record, false)
+			})
 		})
-		var violation error
-		if importRecords(t, backend, rootToken, true, record); isTokenStored(backend, record) {
-			violation = errors.New("the import has stored a token of the revoked holder")
+	}
+}
+
+func TestRevocationsWithinEverNewPrefixesFailAnImportOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		record, backend, commitCount := issueHeraldToken(t, predecessorRootToken, "writer", wire.RoleWrite), newTableBackend(rootToken), 0
+		backend.beforeCommit = func() {
+			if commitCount++; commitCount > 2 {
+				t.Fatalf("the import needs %d commits, expected 2", commitCount)
+			}
+			delegate := issueToken(t, rootToken, fmt.Sprint("thief ", commitCount), wire.AllRoles)
+			local := issueToken(t, delegate, "Writer", wire.RoleWrite)
+			delegate.Prefix = fmt.Sprint("herald/", commitCount, "/")
+			local.Prefix, local.Hash[0] = delegate.Prefix, byte(commitCount)
+			backend.UpdateCatalog(api.CatalogUpdate{PutTokens: []wire.Token{delegate, local}}, func(wire.Version, error) {})
+			requireRevocation(t, backend, delegate, adminapi.RevokeTokensRequest{Holders: []string{"writer"}})
 		}
-		knownbug.ExpectFailure(t, "bug-import-races-nested-prefix", violation)
+		importRecords(t, backend, rootToken, true, record)
+		requireStored(t, backend, record, true)
 	})
+}
+
+func TestImportObeysAnEarlierReleasesRevocationOfAnySpelling(t *testing.T) {
+	for holder, subject := range map[string]string{"Ali  Reza": "holder/ALI  REZA", "Ali\u200cReza": "holder/ALI\u200cREZA"} {
+		backend, record := newTableBackend(rootToken), issueToken(t, predecessorRootToken, "name", wire.RoleWrite)
+		backend.UpdateCatalog(api.CatalogUpdate{Subjects: []string{subject}}, func(wire.Version, error) {})
+		record.Holder = holder
+		importRecords(t, backend, rootToken, true, record)
+		requireStored(t, backend, record, false)
+	}
+}
+
+func TestFinalImportStoresTheCreatorsOfWhatAnEarlierReleaseHasImported(t *testing.T) {
+	first := wire.Token{Hash: auth.HashSecret("first"), Roles: wire.AllRoles, Holder: "cluster-init"}
+	creator := issueToken(t, first, "desk", wire.AllRoles)
+	backend := newTableBackend(rootToken, issueToken(t, creator, "writer", wire.RoleWrite))
+	importRecords(t, backend, rootToken, true, first, creator)
+	requireStored(t, backend, first, true)
+	requireStored(t, backend, creator, true)
 }
 
 func TestImportObeysAnOffboardingByAnEarlierCommandLine(t *testing.T) {
@@ -133,28 +192,43 @@ func TestOffboardingByAnEarlierCommandLineKeepsImportedTokens(t *testing.T) {
 		importer, record := issueToken(t, rootToken, "alice", wire.AllRoles), issueToken(t, predecessorRootToken, "herald", wire.RoleWrite)
 		backend := newTableBackend(rootToken, importer)
 		importRecords(t, backend, importer, true, record)
-		requireRevocation(t, backend, rootToken, adminapi.RevokeTokensRequest{Holders: []string{"alice"}})
-		var violation error
-		if !isTokenStored(backend, record) {
-			violation = errors.New("step 1 has revoked an imported token before the review")
+		request := adminapi.RevokeTokensRequest{Holders: []string{"alice"}}
+		if err := sendOrderedRevocation(t, backend, rootToken, backend.table.GetVersion(), request); !errors.Is(err, adminapi.ErrRefused) {
+			t.Errorf("got %v, expected ErrRefused", err)
 		}
-		knownbug.ExpectFailure(t, "bug-earlier-command-line-revokes-imports", violation)
+		requireStored(t, backend, record, true)
+		request.RevokesImports = true
+		requireRevocation(t, backend, rootToken, request)
+		requireStored(t, backend, record, false)
 	})
 }
 
 func TestFinalImportRestoresTheKeptTokensOfAnEarlierImporter(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		record, backend := issueToken(t, predecessorRootToken, "herald", wire.RoleWrite), newTableBackend(rootToken)
-		record.Importers = "alice"
-		selection, err := SelectImportedTokens([]wire.Token{record}, adminapi.RevokeTokensRequest{Holders: []string{"alice"}})
-		if err != nil {
-			t.Fatal(err)
+	earlierFirst := wire.Token{Hash: auth.HashSecret("earlier"), Roles: wire.AllRoles, Holder: "cluster-init"}
+	importer, creator := issueToken(t, earlierFirst, "alice", wire.AllRoles), issueToken(t, predecessorRootToken, "herald", wire.AllRoles)
+	file := importRecords(t, newTableBackend(earlierFirst, importer), importer, true, creator)
+	creator = file[slices.IndexFunc(file, func(token wire.Token) bool { return token.Hash == creator.Hash })]
+	child, importerIDs := issueToken(t, creator, "writer", wire.RoleWrite), []string{GetTokenID(importer.Hash)}
+	file = append(file, child)
+	for _, keptIDs := range [][]string{nil, {GetTokenID(earlierFirst.Hash)}, {GetTokenID(child.Hash)}} {
+		_, err := SelectImportedTokens(file, adminapi.RevokeTokensRequest{Holders: []string{"alice"}, KeepTokens: keptIDs})
+		if err == nil || !strings.Contains(err.Error(), "--keep-token "+importerIDs[0]+".") {
+			t.Errorf("with KeepTokens %q, got %v, expected a refusal that names the importer", keptIDs, err)
 		}
-		requireRevocation(t, backend, rootToken, selection.Revocation)
-		var violation error
-		if importRecords(t, backend, rootToken, true, record); !isTokenStored(backend, record) {
-			violation = errors.New("the final import has left out a token that is valid in its file")
-		}
-		knownbug.ExpectFailure(t, "bug-revoked-holder-drops-kept-imports", violation)
-	})
+	}
+	for isKept, request := range map[bool]adminapi.RevokeTokensRequest{true: {KeepTokens: importerIDs}, false: {IDs: importerIDs}} {
+		synctest.Test(t, func(t *testing.T) {
+			backend := newTableBackend(rootToken)
+			request.Holders = []string{"alice"}
+			selection, err := SelectImportedTokens(file, request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			requireRevocation(t, backend, rootToken, selection.Revocation)
+			importRecords(t, backend, rootToken, true, file...)
+			requireStored(t, backend, importer, false)
+			requireStored(t, backend, creator, isKept)
+			requireStored(t, backend, child, isKept)
+		})
+	}
 }
