@@ -67,11 +67,15 @@ func (a *Archive) ReadState(ctx context.Context, instant time.Time, prefix strin
 		summary.StartVersions = listCompleteVersions(a.manifest.Cursor)
 	}
 	var restoreStartedAt time.Time
+	summary.CoveringTime = getLaterTime(r.instant, start.FinishedAt)
 	if err == nil {
 		isOfUnfinishedRestore := r.newRestoreDetector(summary)
 		err = r.replaySegments(ctx, start, func(change Change) error {
 			if isOfUnfinishedRestore(change) {
 				restoreStartedAt = getEarlierTime(cmp.Or(restoreStartedAt, change.Time), change.Time)
+			}
+			if r.isNewest {
+				summary.CoveringTime = getLaterTime(summary.CoveringTime, change.Time)
 			}
 			return a.applyChange(change, &summary, receiver)
 		})

@@ -56,6 +56,9 @@ type Summary struct {
 	Predecessors []string `json:"predecessors,omitempty"`
 	// Salvage is nil in a complete backup.
 	Salvage *SalvageReport `json:"salvage,omitempty"`
+	// CoveringTime is set only for the state of an archive. It is a point whose state has every change of this one, and follows
+	// FinishedAt if the newest state has shards that are ahead of the slowest.
+	CoveringTime time.Time `json:"-"`
 }
 
 // formatSourceIDs returns client.RestoreRun.SourceIDs. A backup with a malformed ID is still restorable, but has no successor.

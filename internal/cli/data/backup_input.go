@@ -142,13 +142,16 @@ func (input backupInput) readJobInput(ctx context.Context, command *cobra.Comman
 			if sorter.Close(); errors.Is(err, archive.ErrUnfinishedRestore) && !job.Instant.IsZero() {
 				continue
 			}
+			if input.time == "" && !input.instant.IsZero() {
+				err = fmt.Errorf("the archive has changed since the job of %s, and cannot return to its point: %w. %s", job.FormatStart(), err, bulk.NewJobAdvice)
+			}
 			return nil, summary, err
 		}
 		switch digest := sorter.GetDigest(); {
 		case !isArchive:
 			job.InputDigest = max(1, digest^uint64(summary.FinishedAt.UnixNano()))
 		case job.InputDigest == 0:
-			job.InputDigest, job.Instant = max(1, digest), summary.FinishedAt
+			job.InputDigest, job.Instant = max(1, digest), summary.CoveringTime
 		case input.instant.IsZero() && job.InputDigest != digest:
 			// The archive has grown. Its newest state was tried first, because only that one tells a successor that it is complete.
 			sorter.Close()
