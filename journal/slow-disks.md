@@ -95,4 +95,4 @@ Two runs of 64 nodes beside other work, at a load average of 120, missed reads b
 ## What remains
 
 - If the leader is silent, an entry on about half of the answering members blocks its key [until further syncs end](bug-silent-leader-on-slow-disks.md).
-- With syncs of 5 s on all nodes and a restart every 5 s, [no group rotated](bug-restarts-on-slow-disks-stop-rotation.md), because each recovery ends an election.
+- With syncs of 5 s on all nodes and a restart every 5 s, [groups rotate slowly, and reads can fail](bug-restarts-on-slow-disks-stop-rotation.md), because each recovery ends an election.

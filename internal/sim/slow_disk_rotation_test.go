@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -108,9 +107,45 @@ func TestGroupRotatesDuringRollingRestartsOnSlowDisks(t *testing.T) {
 	if !rotatesDuring(false) {
 		t.Fatal("without restarts, the group did not rotate")
 	}
-	var violation error
 	if !rotatesDuring(true) {
-		violation = errors.New("the group did not rotate in the last 100 s")
+		t.Error("the group did not rotate in the last 100 s")
+	}
+}
+
+func TestMajorityRecoversWhileSyncsOutlastTheRoundTimeout(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 5
+	runOnSeeds(t, config, 4, func(f *fixture) {
+		write := f.save(f.NewPut(0, inlineSize))
+		for _, node := range f.ListNodes() {
+			f.GetMachine(node).Disk.Conditions.SyncLatency = simenv.Latency{Min: 5 * time.Second, Max: 5100 * time.Millisecond}
+		}
+		f.Restart(f.ListNodes()...)
+		f.RunFor(3 * time.Minute)
+		f.requireValueOnAllNodes(write)
+	})
+}
+
+// The bug depends on which members restart, so one seed can miss it.
+func TestReadsSucceedDuringARestartInEachSync(t *testing.T) {
+	t.Parallel()
+	const syncLatency, restartCount = 5 * time.Second, 60
+	config := newConfig()
+	config.NodeCount, config.Tuning.GroupSize = 32, 17
+	var violation error
+	for config.Seed = 1; config.Seed <= 8 && violation == nil; config.Seed++ {
+		f := startFixture(t, config)
+		f.save(f.NewPut(0, inlineSize))
+		nodes := f.ListNodes()
+		for _, node := range nodes {
+			f.GetMachine(node).Disk.Conditions.SyncLatency = simenv.Latency{Min: syncLatency, Max: syncLatency + 100*time.Millisecond}
+		}
+		f.SetLayoutFrozen(false)
+		for index := 0; index < restartCount && violation == nil; index++ {
+			f.Restart(nodes[index%len(nodes)])
+			f.RunFor(syncLatency)
+			_, violation = f.Get(nodes[(index+8)%len(nodes)], 0)
+		}
 	}
 	knownbug.ExpectFailure(t, "bug-restarts-on-slow-disks-stop-rotation", violation)
 }

@@ -86,6 +86,8 @@ type recovery struct {
 	awaitedNodes, waivedNodes []wire.NodeID
 	// blankNodes have replied to the same round from another disk than the descriptor's.
 	blankNodes []wire.NodeID
+
+	hasStartedQuery, hasMeasuredSync bool
 }
 
 // open must follow raftNode.open. A process cannot detect an old disk, so every process other than the
@@ -177,6 +179,11 @@ func (r *recovery) startRounds() {
 		return
 	}
 	r.listener.handleRecoveryStart()
+	if r.needsSyncMeasurement() {
+		r.measureSync()
+		return
+	}
+	r.hasStartedQuery, r.startAt = true, r.startAt+roundSyncCount*r.getSlowSync()
 	r.runRound(&wire.RecoveryRequest{Group: r.address, Applied: r.log.applied}, r.startRaise)
 }
 
@@ -188,9 +195,15 @@ func (r *recovery) startRaise(query *recoveryTally) {
 		r.awaitedNodes = nil
 		return
 	}
+	if r.isRaiseDeferred(query) {
+		r.awaitedNodes = nil
+		r.postponeRounds()
+		r.listener.scheduleTimer()
+		return
+	}
 	// Each Raise ends a term, so slow syncs must not make a recovering member start again.
 	if r.isRecovering {
-		r.startAt = r.endpoint.Clock.Now() + roundTimeout
+		r.startAt = r.endpoint.Clock.Now() + r.getRoundTimeout() + replySyncCount*r.getSlowSync()
 	}
 	raise := &wire.RecoveryRequest{
 		Group: r.address, Term: query.highestTerm + 1, Incarnation: r.endpoint.Incarnation, IsUnverified: !query.isVerified(), Applied: r.log.applied,
@@ -234,9 +247,14 @@ func (r *recovery) finishRounds(highestTerm uint64, floor wire.Position) {
 // runRound handles request locally first, then sends it to the others until it has a quorum.
 func (r *recovery) runRound(request *wire.RecoveryRequest, done func(*recoveryTally)) {
 	tally, stragglerDeadline := newRecoveryTally(r.membership), r.endpoint.Clock.Now()+r.config.StragglerTimeout+r.endpoint.RoundTrip.GetMaxDistance(r.nodes)
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: roundInterval, Deadline: r.endpoint.Clock.Now() + roundTimeout}
+	isQuery := request.Term == 0
+	if isQuery && r.mayDeferRaise() {
+		stragglerDeadline += replySyncCount * r.getSlowSync()
+	}
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: roundInterval, Deadline: r.endpoint.Clock.Now() + r.getRoundTimeout()}
 	finishIfQuorum := func(waivedNodes []wire.NodeID) {
-		if tally.hasQuorum(waivedNodes) && (len(tally.missingNodes) == 0 || r.endpoint.Clock.Now() >= stragglerDeadline) {
+		awaitsStragglers := len(tally.missingNodes) > 0 && r.endpoint.Clock.Now() < stragglerDeadline && (!isQuery || !r.isRaiseDeferred(tally))
+		if tally.hasQuorum(waivedNodes) && !awaitsStragglers {
 			race.Finish()
 			tally.usesWaiver = !tally.hasQuorum(nil)
 			done(tally)

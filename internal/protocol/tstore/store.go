@@ -102,7 +102,8 @@ type Store struct {
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *Store {
 	s := &Store{
 		endpoint: endpoint, directory: shards, config: config,
-		syncLatency: hedging.Latency{Minimum: 10 * time.Millisecond, Maximum: 2 * time.Second, DeviationCount: 4},
+		// A Maximum below the duration of a sync would end each election before its votes are synced.
+		syncLatency: hedging.Latency{Minimum: 10 * time.Millisecond, Maximum: 6 * time.Second, DeviationCount: 4},
 	}
 	// NewLRU fails only for a size that is not positive.
 	s.sentResults, _ = simplelru.NewLRU[proposalID, *wire.Result](maxSentResultCount, nil)
