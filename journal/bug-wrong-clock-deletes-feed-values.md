@@ -11,4 +11,4 @@ Fixed. Found by an independent test with wrong clocks: of 4 nodes, one was down,
 **Test.** `TestOneWrongClockDeletesNoValueOfTheFeed`.
 
 **A related bug.** The same test found `complete_until` up to 0.45 s after a write that the response lacked, because a node uses its own clock within 0.5 s of the cluster time.
-The reader now takes the earlier of its clock and its measurement, and subtracts 0.5 s from the time of a change. Subtracting it always would have dated an archive's base before its last keys. The error of the measurement remains. Test: `TestCompleteUntilOmitsTheLeadOfTheReadersClock`.
+The reader now takes the earlier of its clock and its measurement, and subtracts 0.5 s from the time of a change. Subtracting it always would have dated an archive's base before its last keys. [The error of the measurement](bug-measurement-advances-complete-until.md) remained. Test: `TestCompleteUntilOmitsTheLeadOfTheReadersClock`.

@@ -115,6 +115,24 @@ func TestCompleteUntilOmitsTheLeadOfTheReadersClock(t *testing.T) {
 	f.require(err == nil && completeUntil <= now, "at %d, the read returned %v and is complete until %d", now, err, completeUntil)
 }
 
+// The node measures again after its clock has changed, and its own clock is in that measurement.
+func TestCompleteUntilOmitsTheErrorOfAMeasurement(t *testing.T) {
+	for _, offset := range []time.Duration{450 * time.Millisecond, 900 * time.Millisecond} {
+		config := newFeedConfig()
+		config.NodeCount, config.Tuning.GroupSize = 3, 0
+		f := startFixture(t, config)
+		consumer, fast := f.startConsumer(), f.getLeader()
+		f.StepClock(fast, offset)
+		f.RunFor(4 * time.Minute)
+		f.save(f.NewPut(0, inlineSize))
+		for _, reader := range f.ListNodes() {
+			_, err := consumer.Read(reader)
+			completeUntil, now := consumer.GetCursor(dataShard).CompleteUntil, wire.NewTimestamp(f.GetWallTime())
+			f.require(err == nil && completeUntil <= now, "with an offset of %v, node %d returned %v at %d, complete until %d", offset, reader, err, now, completeUntil)
+		}
+	}
+}
+
 func TestLostDiskLeavesNoSupersededValueBehind(t *testing.T) {
 	const retention = time.Minute
 	for name, loseDisks := range map[string]func(*fixture){

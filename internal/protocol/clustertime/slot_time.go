@@ -14,14 +14,18 @@ func (t *Tracker) GetSlotTimestamp() uint64 {
 	return uint64(t.GetUnverifiedTimestamp().Add(t.slotCorrection))
 }
 
-// alignSlots takes the origins that each reading of a successful measurement allows.
-func (t *Tracker) alignSlots(readings []interval) {
-	lowers, uppers := make([]wire.Timestamp, len(readings)), make([]wire.Timestamp, len(readings))
+func sortBounds(readings []interval) (lowers, uppers []wire.Timestamp) {
+	lowers, uppers = make([]wire.Timestamp, len(readings)), make([]wire.Timestamp, len(readings))
 	for index, reading := range readings {
 		lowers[index], uppers[index] = reading.lower, reading.upper
 	}
 	slices.Sort(lowers)
 	slices.Sort(uppers)
+	return lowers, uppers
+}
+
+// alignSlots takes the sorted bounds of the origins that the readings of a successful measurement allow.
+func (t *Tracker) alignSlots(lowers, uppers []wire.Timestamp) {
 	origin := t.GetUnverifiedTimestamp().Add(-t.clock.Now())
 	t.slotCorrection = min(max(origin, lowers[(len(lowers)-1)/2]), uppers[len(uppers)/2]).ToTime().Sub(origin.ToTime())
 }

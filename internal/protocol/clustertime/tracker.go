@@ -36,6 +36,8 @@ type Tracker struct {
 	isMeasured bool
 	// origin is the result of the last measurement, and leastOrigin the least result of any.
 	origin, leastOrigin wire.Timestamp
+	// earliestOrigin is the lower bound of the last measurement, including the error of its round trips.
+	earliestOrigin wire.Timestamp
 	// confirmedOrigin is the last result of a conclusive sample.
 	confirmedOrigin wire.Timestamp
 	// originBounds is the range that the conclusive samples allow, also those too wide for a measurement. It starts as zero.
@@ -115,16 +117,16 @@ func (t *Tracker) GetRecordedTime() wire.Timestamp {
 	return cmp.Or(t.GetTimeBounds().Lower, t.GetLocalTimestamp())
 }
 
-// GetEarliestTimestamp is GetClusterTime without the lead that the wall clock may have over the measured cluster time.
+// GetEarliestTimestamp is GetClusterTime without the lead that the wall clock and the measurement may have over a correct clock.
 // It returns zero while HasClusterTime is false.
 func (t *Tracker) GetEarliestTimestamp() wire.Timestamp {
 	now, _ := t.GetClusterTime()
-	return min(now, t.origin.Add(t.clock.Now()))
+	return min(now, t.earliestOrigin.Add(t.clock.Now()))
 }
 
-// SubtractClockError returns the earliest cluster time at which GetClusterTime of another node can have returned timestamp.
+// SubtractClockError returns the earliest time of a correct clock at which GetClusterTime of another node can have returned timestamp.
 func SubtractClockError(timestamp wire.Timestamp) wire.Timestamp {
-	return timestamp.Add(-maxClockError)
+	return timestamp.Add(-maxClockError - (maxSpread+MaxRoundTrip)/2)
 }
 
 // GetSteadyTimestamp returns the cluster time without the forward steps that this process has measured.
@@ -170,7 +172,9 @@ func (t *Tracker) narrowOriginBounds(bounds interval) {
 // setOrigin adopts the result of s.
 func (t *Tracker) setOrigin(origin wire.Timestamp, s *sample) {
 	t.isMeasured, t.origin, t.leastOrigin = true, origin, min(origin, cmp.Or(t.leastOrigin, origin))
-	t.alignSlots(s.readings)
+	lowers, uppers := sortBounds(s.readings)
+	t.earliestOrigin = lowers[len(lowers)-s.quorum]
+	t.alignSlots(lowers, uppers)
 	clockError := t.GetClockError()
 	isSkewed := clockError.Abs() > wire.MaxClockSkew
 	if isSkewed && !t.hasLoggedClockError {
