@@ -62,7 +62,7 @@ The same import, in three alternating runs on a busy machine:
 | dbbab962, records in the swap | 24.5, 24.2, 25.4 | 13.9, 10.2, 11.2 | 170 to 185 | 292 to 298 |
 | Segments by the importer | 14.2, 16.1, 16.7 | 9.8, 8.0, 13.0 | 172 to 182 | 284 to 287 |
 
-Most of the remainder is the transfer and the storage of the second copy. The guess that the tail caused the RSS was wrong, and its cause is unknown: 3,000,000 keys took 193 MiB, against 128.
+Most of the remainder is the transfer and the storage of the second copy. The guess that the tail caused the RSS was wrong: 3,000,000 keys took 193 MiB, against 128. [The window caused it](bug-import-exceeds-memory-limit.md).
 In one further run, on an overloaded machine, the import took 169 s and 40.9 s of CPU time. The segment's put then had a timeout of 3 s, after which the swap carries its records. It now has the 10 s of the pages, but that cause is a guess.
 
 ## A new cursor

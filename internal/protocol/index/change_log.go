@@ -34,23 +34,20 @@ type ChangeLog struct {
 	// tail shares its values with recent, and replaces a fresh value with its reference when recent does.
 	tail     sequenceTable[wire.Change]
 	tailSize int
-	window   sequenceTable[wire.ChangedKey]
+	window   keyWindow
 	itemHasher
 }
 
 func newChangeLog(snapshot *wire.State) ChangeLog {
 	l := ChangeLog{
 		sequence: snapshot.ChangeSequence, segments: newSequenceTable[wire.Segment](),
-		tail: newSequenceTable[wire.Change](), window: newSequenceTable[wire.ChangedKey](),
+		tail: newSequenceTable[wire.Change](), window: newKeyWindow(snapshot.ChangedKeys),
 	}
 	for _, segment := range snapshot.Segments {
 		l.storeSegment(segment)
 	}
 	for _, change := range snapshot.Changes {
 		l.storeChange(change)
-	}
-	for _, changed := range snapshot.ChangedKeys {
-		l.storeChangedKey(changed)
 	}
 	return l
 }
@@ -77,13 +74,12 @@ func (s *State) GetChangePosition() wire.ChangePosition {
 func (s *State) VisitChangedKeys(since wire.ChangePosition, visit func(wire.KeyHash)) (isKnown bool) {
 	current, window := s.GetChangePosition(), &s.changes.window
 	isComparable := since.Generation != 0 && since.Generation == current.Generation && since.Sequence <= current.Sequence
-	if !isComparable || current.Sequence-since.Sequence > uint64(window.getCount()) {
+	if !isComparable || current.Sequence-since.Sequence > uint64(len(window.keys)) {
 		return false
 	}
-	window.ascendItems(since.Sequence+1, func(changed wire.ChangedKey) bool {
+	for _, changed := range window.getKeysFrom(since.Sequence + 1) {
 		visit(changed.Key)
-		return true
-	})
+	}
 	return true
 }
 
@@ -204,11 +200,6 @@ func (l *ChangeLog) storeChange(change wire.Change) {
 	}
 }
 
-func (l *ChangeLog) storeChangedKey(changed wire.ChangedKey) {
-	l.encodingBuffer, _ = changed.MarshalMsg(l.encodingBuffer[:0])
-	l.window.storeItem(changed.Sequence, changed, l.hashBuffer())
-}
-
 // appendWrites follows a Write that has stored record, and has raised the version counter from oldVersion.
 func (l *ChangeLog) appendWrites(command *wire.Command, oldVersion wire.Version, record *wire.Record, effect *Effect) {
 	// The merged writes with a new version are in the order of those versions. Any other repeats an earlier result.
@@ -226,7 +217,7 @@ func (l *ChangeLog) appendWrites(command *wire.Command, oldVersion wire.Version,
 func (l *ChangeLog) appendSwap(swap *wire.Swap, command *wire.Command, effect *Effect) {
 	if swap.IsSalvage {
 		l.expireChanges(l.sequence, effect)
-		l.window = newSequenceTable[wire.ChangedKey]()
+		l.window = keyWindow{}
 		l.sequence++
 	}
 	if swap.ImportedSegment != nil {
@@ -260,8 +251,8 @@ func (l *ChangeLog) appendChange(change wire.Change, effect *Effect) {
 
 // getChangeTime makes times ascend across leaders. A greater step is the correction of a wrong clock, whose time must not persist.
 func (l *ChangeLog) getChangeTime(proposedAt wire.Timestamp) wire.Timestamp {
-	if previous, _ := l.window.getNewest(); previous.Time <= proposedAt.Add(wire.MaxClockSkew) {
-		return max(proposedAt, previous.Time)
+	if previousTime := l.window.getNewestTime(); previousTime <= proposedAt.Add(wire.MaxClockSkew) {
+		return max(proposedAt, previousTime)
 	}
 	return proposedAt
 }
@@ -269,11 +260,7 @@ func (l *ChangeLog) getChangeTime(proposedAt wire.Timestamp) wire.Timestamp {
 // appendKey advances the sequence and the window by one change.
 func (l *ChangeLog) appendKey(key wire.KeyHash, changedAt wire.Timestamp) {
 	l.sequence++
-	l.storeChangedKey(wire.ChangedKey{Sequence: l.sequence, Key: key, Time: changedAt})
-	l.window.deleteOldestWhile(func(oldest wire.ChangedKey) bool {
-		count := l.window.getCount()
-		return count > maxWindowCount || count > minWindowCount && oldest.Time.Add(windowDuration) < changedAt
-	})
+	l.window.appendKey(wire.ChangedKey{Sequence: l.sequence, Key: key, Time: changedAt})
 }
 
 // replaceValues takes the records of a value offload, by their versions.

@@ -132,13 +132,15 @@ type Builder struct {
 	state *State
 	// unresolvedItems have arrived before the piece with their records.
 	unresolvedItems []tailItem
+	// changedKeys is the window so far, in any order.
+	changedKeys []wire.ChangedKey
 }
 
 // NewBuilder retains header and does not modify it.
 func NewBuilder(header *wire.State) (_ *Builder, err error) {
 	state := newState(header)
 	state.legacyImports, err = legacy.DecodeImports(header.LegacyImports, header.LegacyTombstones)
-	return &Builder{state: state}, err
+	return &Builder{state: state, changedKeys: state.changes.window.keys}, err
 }
 
 // AddPiece must be called once for each piece. After an error the builder is unusable.
@@ -172,7 +174,7 @@ func (b *Builder) AddPiece(piece wire.StatePiece) error {
 		case kindChange:
 			decodeRun(c, count, c.codeTailItem, b.storeTailItem)
 		case kindChangedKey:
-			decodeRun(c, count, c.codeChangedKey, s.changes.storeChangedKey)
+			decodeRun(c, count, c.codeChangedKey, func(changed wire.ChangedKey) { b.changedKeys = append(b.changedKeys, changed) })
 		default:
 			return errMalformedPiece
 		}
@@ -203,7 +205,7 @@ func decodeRun[Item any](c *itemCoder, count int, codeItem func(item, previous *
 // GetState returns the state, unless it is invalid or differs from an expected checkpoint that is not zero.
 func (b *Builder) GetState(expected wire.Checkpoint) (*State, error) {
 	items := b.unresolvedItems
-	b.unresolvedItems = nil
+	b.unresolvedItems, b.state.changes.window = nil, newKeyWindow(b.changedKeys)
 	for _, item := range items {
 		b.storeTailItem(item)
 	}

@@ -44,11 +44,6 @@ func (t *sequenceTable[Item]) getOldest() (item Item, exists bool) {
 	return oldest.item, exists
 }
 
-func (t *sequenceTable[Item]) getNewest() (item Item, exists bool) {
-	_, newest, exists := t.items.Max()
-	return newest.item, exists
-}
-
 // deleteOldestWhile deletes items from the oldest on, until isDeleted returns false for one.
 func (t *sequenceTable[Item]) deleteOldestWhile(isDeleted func(Item) bool) {
 	for _, oldest, exists := t.items.Min(); exists && isDeleted(oldest.item); _, oldest, exists = t.items.Min() {

@@ -139,7 +139,7 @@ func (s *State) GetSnapshot() *wire.State {
 		snapshot.LegacyTombstones = append(snapshot.LegacyTombstones, *record)
 		return true
 	})
-	snapshot.Segments, snapshot.Changes, snapshot.ChangedKeys = s.changes.segments.listItems(), s.changes.tail.listItems(), s.changes.window.listItems()
+	snapshot.Segments, snapshot.Changes, snapshot.ChangedKeys = s.changes.segments.listItems(), s.changes.tail.listItems(), append([]wire.ChangedKey(nil), s.changes.window.keys...)
 	s.copySequences.Scan(func(node wire.NodeID, sequence uint64) bool {
 		snapshot.CopySequences = append(append(snapshot.CopySequences, make([]uint64, int(node)-len(snapshot.CopySequences))...), sequence)
 		return true
