@@ -15,3 +15,7 @@ The first guess, that reduced write windows caused it, explained only the last r
 The real nodes were not run again.
 
 **Test.** `TestWritesResumeSoonAfterTheReturnOfOneOfTwoZones` was an expected failure.
+
+**A later cause.** On other seeds, 2 of 120 runs still refused a write at 2 s. The rotation ended after 1.7 s, but the coordinator's breaker for proposals stayed open until its probe was answered.
+A new epoch now closes that breaker, because the seal shows that the shard commits. Closing it only while a probe was pending left 3 of 180, probably because the old group's timeouts opened it again. Now none of 165 runs fails.
+A shard that rotates and stays unwritable holds its writes for one more timeout. Test: `TestRotationEndsTheRefusalOfWritesToASilentShard`.

@@ -94,3 +94,29 @@ scripts were not run on that bug. The scripts are in `internal/tstore/recovery_*
   too. Plant the bugs again after a change to the barrier or to recovery.
 - **Four scripts check a rule, and not a wrong answer:** the vote request, the final term, and the two on releasing a
   predecessor. `TestDeadMemberLimit` likewise checks that a group waits.
+
+## Tests that could not fail
+
+An audit listed checks that passed without their fix, or had been loosened. Each row was run with and without its bug.
+
+| Planted bug | Test | Result with the bug |
+|---|---|---|
+| A Raise adds nothing to the fence set | `TestRollbacksForgetNoVoteWriteOrSealInRandomSchedules`, new | 13 of 300 schedules. The earlier schedules missed it in 4,000. |
+| A recovered member has no floor | The same | 65 of 300 |
+| A read does not wait for a seal | The same | 4 of 300 |
+| A recovered member takes the highest term, without adding 1 | The same | **Missed**, and left to its script |
+| No sweep below the watermark | `TestWatermarkSweepCollectsValuesWhoseDeletionsAreLost`, new | Fails |
+| The default retention lasts a day | `TestSpaceOfDeletedValuesReturnsAfterTheDefaultRetention`, new | Fails |
+| The feed expires by the leader's own clock | `TestSeeds` | At least 8 of 300 seeds |
+| The same, only while the leader has no cluster time | `TestSeeds` | **Missed** in 1,000 |
+| Neither check of a lease's roster version | `TestOutdatedRosterGivesTheOldGroupNoLease` | A false absence. It passes if only `CoversRoster` lacks its check. |
+| A recovery asks no witnesses | `TestFoundersWithOldDisksWaitForTheAddedNodes`, `TestGroupOfOneRecoversOnlyWithTheWholeRoster` | Both fail. |
+| A recovery ignores beacons | `TestFirstNodeFromBeforeGrowthDoesNotServeAlone`, on real processes | Fails |
+| A draw prefers near nodes | `TestGroupsWithoutZonesFavorNoSite`, new | 81 uneven groups of 120, against 11 to 24 |
+
+Independent random steps almost never forget a vote during an election, so the new schedules build each round around one rollback, and draw the rest.
+
+The seeds had excused any expired cursor once half of the clocks had been wrong by 30 minutes, in any directions. They now do so only if a majority's clocks have spanned the retention. 2,500 seeds pass.
+
+`TestReadAcrossSitesTakesOneRoundTrip/no_zones` failed on 4 of 16 other seeds, because its absolute limit assumed even groups, which only zones give. That limit now leaves out the groups whose majority is at another site.
+`TestHotShardWithWritesFailsNoRead` passed on 70 other seeds, and the case with a tenth of the nodes blocked on 16.

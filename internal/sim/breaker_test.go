@@ -87,3 +87,25 @@ func TestIsolatedNodeDoesNotReportItsShardAsDown(t *testing.T) {
 	}
 	f.RunFor(api.ReadTimeout)
 }
+
+func TestRotationEndsTheRefusalOfWritesToASilentShard(t *testing.T) {
+	f := startFixture(t, newConfig())
+	via := f.getNonMembers()[0]
+	dropMessages(f, func(sent message, _ *wire.ProposeRequest) bool { return sent.from == via })
+	dropMessages(f, func(sent message, _ *wire.RelayWriteRequest) bool { return sent.from == via })
+	isRefusedAtOnce := func() (isDone bool) {
+		f.StartAttempt(via, f.NewPut(0, 1), func(api.WriteResult, error) { isDone = true })
+		f.RunFor(100 * time.Millisecond)
+		return isDone
+	}
+	for deadline := f.Now() + time.Minute; !isRefusedAtOnce(); f.RunFor(time.Second) {
+		f.require(f.Now() < deadline, "node %d refused no write", via)
+	}
+	// The writes continue, so that the breaker always has a probe.
+	getEpoch := func() wire.Epoch { return f.GetNode(via).GetNodeStatus().Directory[dataShard].Epoch }
+	f.SetLayoutFrozen(false)
+	for epoch, deadline := getEpoch(), f.Now()+time.Minute; getEpoch() == epoch; isRefusedAtOnce() {
+		f.require(f.Now() < deadline, "node %d learned of no rotation", via)
+	}
+	f.require(!isRefusedAtOnce() && !isRefusedAtOnce(), "node %d refused a write after the rotation", via)
+}

@@ -49,6 +49,8 @@ type Client struct {
 // shardBreakers are separate, because a shard without a leader still serves reads.
 type shardBreakers struct {
 	reads, proposals rpc.Breaker
+	// epoch is that of the last use of proposals.
+	epoch wire.Epoch
 }
 
 // New returns a client. getMaxLinger returns how long a leader may hold a proposal back, which delays its hedge.
@@ -72,7 +74,17 @@ func (c *Client) IsShardDown(shard wire.ShardID) bool { return c.breakers[shard]
 
 // IsShardUnwritable is IsShardDown for reads or proposals.
 func (c *Client) IsShardUnwritable(shard wire.ShardID) bool {
-	return c.IsShardDown(shard) || c.breakers[shard].proposals.IsProbing()
+	return c.IsShardDown(shard) || c.getProposalBreaker(shard).IsProbing()
+}
+
+// getProposalBreaker closes the breaker after a rotation, whose seal shows that shard has committed again.
+func (c *Client) getProposalBreaker(shard wire.ShardID) *rpc.Breaker {
+	breakers, epoch := &c.breakers[shard], c.directory.GetDescriptor(shard).Group.Epoch
+	if epoch != breakers.epoch {
+		breakers.epoch = epoch
+		breakers.proposals.RecordAnswer(c.endpoint.Clock.Now())
+	}
+	return &breakers.proposals
 }
 
 // SetShardCheck sets rpc.Breaker.StartCheck for the reads of each shard. startCheck must call CallMember with wire.ClassRead.

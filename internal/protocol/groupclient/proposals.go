@@ -66,7 +66,7 @@ func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Comm
 	if command.Token != 0 {
 		command.ProposedAt = c.endpoint.GetRecordedTime()
 	}
-	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Breaker: &c.breakers[shard].proposals, Deadline: deadline}
+	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Breaker: c.getProposalBreaker(shard), Deadline: deadline}
 	race.OnTimeout = func() { done(wire.Result{}, api.ErrUnavailable) }
 	pacer, budget := repeatPacer{}, c.getProposalBudget(shard)
 	sendAttempt := func(descriptor *wire.Descriptor, node wire.NodeID, unansweredCount int) {
