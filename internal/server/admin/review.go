@@ -60,7 +60,7 @@ func (s *Service) ReviewAccess(ctx context.Context, actor wire.Token, request ad
 		if review, update, err = planReview(catalog, s.Genesis.Nodes, actor, request); request.IsDryRun {
 			return api.CatalogUpdate{}, err
 		}
-		if err == nil && len(catalog.Succession.Predecessors) > 0 && getKeyCutoff(catalog) == 0 {
+		if err == nil {
 			// The command line of format 7 marks no revocation as an offboarding, but only an offboarding commits a review.
 			var now wire.Timestamp
 			now, err = s.estimateClusterTime(ctx)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
@@ -43,14 +44,18 @@ func getTombstoneLineages(revoked []wire.Token, actor wire.Token, request admina
 }
 
 // findRevokedLineages returns the lineages of those ids that are revoked.
-// untracedIDs are those whose lineage no tombstone and no complete list of ancestors records.
+// untracedIDs are those whose lineage no tombstone and no complete list of ancestors records. Without a History, there are none.
 func findRevokedLineages(catalog api.Catalog, stored []wire.Token, ids []string) (lineageIDs, untracedIDs []string) {
-	if len(ids) == 0 || catalog.History == nil {
+	if len(ids) == 0 {
 		return nil, nil
 	}
 	isRequested, validIDs, ancestorLineages, tombstoneLineages := newIDSet(ids), collectOwnIDs(stored), map[string]string{}, idSet{}
 	isClassified := idSet{}
-	for hash, lineageID := range catalog.History.VisitRevokedTokens {
+	visitTombstones := maps.All(map[wire.Digest]string{})
+	if catalog.History != nil {
+		visitTombstones = catalog.History.VisitRevokedTokens
+	}
+	for hash, lineageID := range visitTombstones {
 		if isMarkerHash(hash) && hash[len(hash)-1] == keepCreatedMarker {
 			continue
 		}
@@ -80,7 +85,9 @@ func findRevokedLineages(catalog api.Catalog, stored []wire.Token, ids []string)
 			lineageIDs = append(lineageIDs, lineageID)
 		}
 	}
-	return lineageIDs, slices.DeleteFunc(untracedIDs, func(id string) bool { return tombstoneLineages[id] || ancestorLineages[id] != "" })
+	return lineageIDs, slices.DeleteFunc(untracedIDs, func(id string) bool {
+		return catalog.History == nil || tombstoneLineages[id] || ancestorLineages[id] != ""
+	})
 }
 
 // checkUntracedIDs refuses a revocation of untracedIDs while a token that is not selected may replace or descend from one.

@@ -214,6 +214,12 @@ func SelectImportedTokens(tokens []wire.Token, request adminapi.RevokeTokensRequ
 	result.Unmatched.IDs, _ = findUnmatchedNames(selection.tokens, request)
 	_, result.Unmatched.Holders = findUnmatchedNames(result.Tokens, request)
 	result.Revocation, result.Revocation.IDs = request, slices.Clone(request.IDs)
+	// Only the file has the lineage of a replacement, which alone links it to what a later replacement creates.
+	for _, lineageID := range slices.Sorted(maps.Values(findRequestedLineages(selection.tokens, request))) {
+		if lineageID != "" && !request.KeepsCreated && !slices.Contains(result.Revocation.IDs, lineageID) {
+			result.Revocation.IDs = append(result.Revocation.IDs, lineageID)
+		}
+	}
 	matchesHolder, isRequested, isExcluded := newHolderMatcher(request.Holders, false), newIDSet(request.IDs), map[wire.Digest]bool{}
 	for _, token := range selection.tokens {
 		// Only the file links the other tokens to request: by their earlier importer, or by the names of formats 1 and 2.

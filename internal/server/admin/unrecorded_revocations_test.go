@@ -232,3 +232,41 @@ func TestFinalImportRestoresTheKeptTokensOfAnEarlierImporter(t *testing.T) {
 		})
 	}
 }
+
+func replaceToken(t *testing.T, token wire.Token, secret string) wire.Token {
+	t.Helper()
+	replacement, err := buildReplacement(token, adminapi.RevokeTokensRequest{ReplacementSHA256: formatHash(secret)}, testTime)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return replacement
+}
+
+func TestIDOfAReplacementSelectsWhatALaterReplacementHasCreated(t *testing.T) {
+	stolen := replaceToken(t, issueToken(t, predecessorRootToken, "operator", wire.AllRoles), "stolen")
+	child, laterChild := issueToken(t, stolen, "child", wire.RoleWrite), issueToken(t, replaceToken(t, stolen, "later"), "later child", wire.AllRoles)
+	ids := []string{GetTokenID(stolen.Hash)}
+	for _, file := range [][]wire.Token{{stolen}, {child}} {
+		synctest.Test(t, func(t *testing.T) {
+			selection, err := SelectImportedTokens(file, adminapi.RevokeTokensRequest{IDs: ids})
+			if err != nil {
+				t.Fatal(err)
+			}
+			backend := newTableBackend(rootToken)
+			requireRevocation(t, backend, rootToken, selection.Revocation)
+			importRecords(t, backend, rootToken, true, laterChild)
+			requireStored(t, backend, laterChild, false)
+		})
+	}
+	if matches, err := NewIDMatcher([]wire.Token{rootToken, child, laterChild}, rootToken, ids, false); err != nil || !matches(laterChild) {
+		t.Errorf("NewIDMatcher returned %v, or omits the child of the later replacement", err)
+	}
+}
+
+func TestEveryReviewRecordsAnOffboarding(t *testing.T) {
+	backend := newTableBackend(rootToken)
+	backend.predecessors = nil
+	if _, err := (&Service{Backend: backend}).ReviewAccess(t.Context(), rootToken, adminapi.ReviewRequest{}); err != nil || getKeyCutoff(getTableCatalog(backend)) != testTime {
+		t.Errorf("got the key cutoff %d and the error %v, expected %d", getKeyCutoff(getTableCatalog(backend)), err, testTime)
+	}
+}
