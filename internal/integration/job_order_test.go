@@ -1,9 +1,15 @@
 package integration
 
 import (
+	"bytes"
+	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -119,4 +125,48 @@ func TestRestoreOfAPrefixFailsIfItKeepsTheExtraKeysOfAnUnfinishedImport(t *testi
 		cluster.requireRun(0, "", "import", cluster.writeInput("wrong", "wrong", "a/extra"), "--id", id)
 	})
 	cluster.requireRun(1, "earlier import "+id, "backup", "restore", cluster.getPath("backup"), "--prefix", "a/", "--delete-extra-keys", endpoints)
+}
+
+func TestAgeOfAnEndedJobIsNotContinued(t *testing.T) {
+	t.Parallel()
+	c := startJobCluster(t)
+	archive := c.startUnchangingArchive()
+	for name, endJob := range map[string]func(){
+		"abort":   func() { c.requireRun(0, "", "import", "abort", c.listOpenImports()[0].ID) },
+		"restore": func() { c.requireRun(0, "Restored", "backup", "restore", c.getPath("backup"), "--overwrite") },
+	} {
+		restore := []string{"backup", "restore", archive, "--time", "1s ago", "--delete-extra-keys", "--job", name}
+		c.killAtRequest(matchParameter("phase", "1"), false, restore...)
+		endJob()
+		c.applyWrites(c.client, "a/key=later")
+		c.requireRun(1, "from which the age would count", restore...)
+		requireValue(t, c.Nodes[0].URL, "a/key", "later")
+		for _, open := range c.listOpenImports() {
+			c.requireRun(0, "", "import", "abort", open.ID)
+		}
+	}
+}
+
+// The proxy reports a cluster time that is an hour behind this machine's.
+func TestAgeOfARestoreCountsFromTheClusterTime(t *testing.T) {
+	t.Parallel()
+	c := startJobCluster(t)
+	clusterTime := time.Now().Add(-time.Hour).Truncate(time.Second)
+	nodeURL, err := url.Parse(c.Nodes[0].URL)
+	requireNoError(t, err)
+	proxy := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(nodeURL) },
+		ModifyResponse: func(response *http.Response) error {
+			if response.Request.URL.Path != publicapi.RestorePath {
+				return nil
+			}
+			body, err := io.ReadAll(response.Body)
+			_ = response.Body.Close() // It was only read.
+			response.Body = io.NopCloser(bytes.NewReader(regexp.MustCompile(`"time":\d+`).ReplaceAll(body, fmt.Appendf(nil, `"time":%d`, clusterTime.UnixMilli()))))
+			return err
+		},
+	})
+	defer proxy.Close()
+	c.requireRun(1, "lacks the state at "+clusterTime.Add(-time.Second).UTC().Format("2006-01-02T15:04:05"),
+		"backup", "restore", c.startUnchangingArchive(), "--time", "1s ago", "--overwrite", "--endpoints", proxy.URL)
 }

@@ -20,7 +20,9 @@ const abortedJob = "aborted"
 type LastRestore struct {
 	// Job is zero if no command can repeat it.
 	Job bulk.Job
-	run client.RestoreRun
+	// ReadAt is the cluster time of GetLastRestore.
+	ReadAt time.Time
+	run    client.RestoreRun
 	// addsOverwrite means that this command has --overwrite, and that of run lacked it.
 	addsOverwrite bool
 }
@@ -31,7 +33,9 @@ func GetLastRestore(ctx context.Context, cluster bulk.Cluster, options RestoreOp
 		return LastRestore{}, err
 	}
 	record, err := getRestoreRecord(ctx, cluster)
-	return newLastRestore(record.Run, options), err
+	last := newLastRestore(record.Run, options)
+	last.ReadAt = record.ClusterTime.ToTime()
+	return last, err
 }
 
 // newLastRestore treats an added --overwrite as another job once the restore has ended. Until every key is stored, both

@@ -275,6 +275,9 @@ func (cluster Cluster) RecordJob(ctx context.Context, job Job) (JobRecord, error
 		if !listed.IsOwn {
 			return record, fmt.Errorf("another token has started the same command at %s: give an absolute time, or add --job with a new name", listed.job.FormatStart())
 		}
+		if listed.IsAborted() || listed.Refusal != "" {
+			return record, fmt.Errorf(`"import abort" or a restore has ended the job of %s, from which the age would count: give an absolute time, or add --job with a new name`, listed.job.FormatStart())
+		}
 		run.ID, record.Job, record.IsResumed, record.IsComplete = listed.ID, listed.job, true, listed.isFinished
 		run.Job = listed.job.String()
 		return record, listed.job.CheckAge(job.StartedAt)

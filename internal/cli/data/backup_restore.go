@@ -36,7 +36,9 @@ func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFla
 		err = fmt.Errorf("another restore keeps the cluster closed, so it cannot record from when the age in --time counts: give an absolute time. Counted from now, it is %s",
 			archive.FormatTime(input.instant))
 	default:
+		// The record outlasts the correction of a wrong clock on this machine.
 		var record bulk.JobRecord
+		recorded.StartedAt = last.ReadAt
 		record, err = cluster.RecordJob(ctx, recorded)
 		job.StartedAt, isResumed = record.Job.StartedAt, record.IsResumed
 	}

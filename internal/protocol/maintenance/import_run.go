@@ -78,9 +78,10 @@ func (m *Maintainer) commitImportCommand(request api.ImportRunRequest, done func
 // ListOpenImports implements api.Operations.
 func (i *Importer) ListOpenImports(shards []wire.ShardID, done func([]api.OpenImport, error)) {
 	m, imports := i.Maintainer, map[wire.WriteID]api.OpenImport{}
+	format := m.endpoint.GetActiveFormat()
 	rpc.RunParallel(len(shards), importParallelism, func(position int, done func(error)) {
 		shard, request := shards[position], wire.ViewRequest{ListsImports: true, AfterVersion: math.MaxUint64}
-		request.ListsFinishedJobs = m.endpoint.GetActiveFormat() >= wire.SafetyFormat
+		request.ListsFinishedJobs = format >= wire.SafetyFormat
 		m.groups.RequestView(shard, request, m.newOperation(shard).Deadline, func(view *wire.View, err error) {
 			if err != nil {
 				done(err)
@@ -92,6 +93,11 @@ func (i *Importer) ListOpenImports(shards []wire.ShardID, done func([]api.OpenIm
 			done(nil)
 		})
 	}, func(err error) {
+		// A node that has missed a finalization learns of it from the members, after it has asked for no finished jobs.
+		if m.endpoint.GetActiveFormat() != format {
+			i.ListOpenImports(shards, done)
+			return
+		}
 		done(slices.SortedFunc(maps.Values(imports), func(first, second api.OpenImport) int { return bytes.Compare(first.ID[:], second.ID[:]) }), err)
 	})
 }

@@ -79,13 +79,14 @@ func (handler *Handler) serveOpenRuns(_ *listener.Request, token wire.Token, que
 	seesAllRuns := token.Roles&wire.RoleAdmin != 0 && token.Prefix == ""
 	scope, tag := token.GetImportScope(), wire.GetTokenTag(token.Hash)
 	return handler.runAdmittedShardRequest(token, query, func(shards []wire.ShardID) (any, error) {
-		status, err := handler.node.GetCachedStatus()
-		if err != nil {
-			return nil, err
-		}
 		imports, err := nodeaccess.CallWithTimeout(handler.node, func(operations api.Operations, done func([]api.OpenImport, error)) {
 			operations.ListOpenImports(shards, done)
 		})
+		if err != nil {
+			return nil, err
+		}
+		// Only after the listing is the node sure to know the format of the shards.
+		status, err := handler.node.GetStatus()
 		document := publicapi.OpenRunsResponse{Runs: []publicapi.OpenRun{}, RecordsJobs: status.Formats.Active >= wire.SafetyFormat}
 		isOwn := map[wire.WriteID]bool{}
 		for _, open := range imports {
