@@ -107,5 +107,7 @@ func TestRotationEndsTheRefusalOfWritesToASilentShard(t *testing.T) {
 	for epoch, deadline := getEpoch(), f.Now()+time.Minute; getEpoch() == epoch; isRefusedAtOnce() {
 		f.require(f.Now() < deadline, "node %d learned of no rotation", via)
 	}
-	f.require(!isRefusedAtOnce() && !isRefusedAtOnce(), "node %d refused a write after the rotation", via)
+	for range 2 {
+		f.require(!isRefusedAtOnce(), "node %d refused a write after the rotation", via)
+	}
 }
