@@ -160,3 +160,13 @@ func (client *Client) GetShardVersion(ctx context.Context, shard int) (uint64, e
 	})
 	return document.Version, err
 }
+
+// ConfirmShardVersion returns once the earlier changes of shard survive the loss of a zone, as a saved write does. Unlike
+// GetShardVersion, it prepares no import, except on a node of an earlier release.
+func (client *Client) ConfirmShardVersion(ctx context.Context, shard int) error {
+	err := client.sendQuery(ctx, http.MethodGet, publicapi.VersionPath, url.Values{"shard": {strconv.Itoa(shard)}, "confirm_only": {"true"}}, json.Valid)
+	if errors.Is(err, publicapi.ErrMalformedRequest) {
+		_, err = client.GetShardVersion(ctx, shard)
+	}
+	return err
+}

@@ -447,6 +447,7 @@ paths:
       security: [token: []]
       parameters:
         - {$ref: "#/components/parameters/Shard"}
+        - {name: confirm_only, in: query, schema: {type: boolean}, description: "Only waits until earlier changes survive the loss of a zone. The version is 0."}
       responses:
         "200": {$ref: "#/components/responses/ShardVersion"}
         "400": {$ref: "#/components/responses/BadRequest"}

@@ -1,12 +1,13 @@
-# After a backup, a repeated PUT without an ID gets 428
+# After a backup, a repeated PUT without an ID got 428
 
-**Open. Found by** an independent test of backups and imports.
+**Found by** an independent test of backups and imports.
 
-**Symptom.** A PUT without an ID is saved, a backup runs, and the same PUT follows within 15 minutes. It gets 428 instead of 200. No data is lost.
+**Symptom.** A PUT without an ID was saved, a backup ran, and the same PUT followed within 15 minutes. It got 428 instead of 200. No data was lost.
 
-**Cause.** The backup reads each shard's counter with `GET /v1/shards/version`, whose result is a valid `max_version`. The shard must therefore count it as the start of an import.
+**Cause.** The backup [waits for the other zone](bug-backup-fails-without-second-zone.md) with `GET /v1/shards/version`, whose result is a valid `max_version`. The shard must therefore count it as the start of an import.
 
-**Options.** None has been tried. The request needs a variant that starts no import, but [still waits for the other zone](bug-backup-fails-without-second-zone.md).
-That is a new API parameter, which older nodes refuse.
+**Fix.** With `confirm_only=true`, that request commits a command that changes nothing. So a backup also no longer makes each shard retain tombstones for 72 hours.
 
-**Test.** `TestRepeatedPutWithoutAnIDSucceedsAfterABackup` is an expected failure.
+**Cost.** A node of the previous release refuses the parameter. The backup then sends the earlier request, with its effect.
+
+**Test.** `TestRepeatedPutWithoutAnIDSucceedsAfterABackup`.

@@ -1,7 +1,6 @@
 package integration
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -10,7 +9,6 @@ import (
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 // A reset prefers any state that has reached these counters to the backup.
@@ -60,11 +58,7 @@ func TestRepeatedPutWithoutAnIDSucceedsAfterABackup(t *testing.T) {
 	cluster := startBulkCluster(t, 1)
 	requirePut(t, cluster.Nodes[0].URL, cluster.Token, "key", "value")
 	cluster.requireRun(0, "", "backup", "create", cluster.getPath("backup"))
-	var violation error
-	if status, _ := sendRequest(http.MethodPut, cluster.Nodes[0].URL+"/v1/kv/key", cluster.Token, "value"); status == http.StatusPreconditionRequired {
-		violation = fmt.Errorf("the repeated PUT got %d, expected 200", status)
-	}
-	knownbug.ExpectFailure(t, "bug-backup-refuses-repeated-put", violation)
+	requirePut(t, cluster.Nodes[0].URL, cluster.Token, "key", "value")
 }
 
 func TestBackupWithoutVersionsKeepsTheEarlierBackup(t *testing.T) {

@@ -87,10 +87,7 @@ func (job *restorer) dropLostPages(ctx context.Context) error {
 // confirmShardVersions commits in each shard, and returns false if one cannot, such as without its second zone. That zone
 // may then lack the backup's counters, so they say nothing about a history that continues from its state.
 func confirmShardVersions(ctx context.Context, cluster bulk.Cluster) (bool, error) {
-	err := cluster.RunShardRequests(ctx, func(ctx context.Context, shard int) error {
-		_, err := cluster.Client.GetShardVersion(ctx, shard)
-		return err
-	})
+	err := cluster.RunShardRequests(ctx, cluster.Client.ConfirmShardVersion)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		return false, nil
 	}

@@ -19,7 +19,9 @@ const (
 	//   - An import run and a relayout record their job, so that a repeated command continues it. The run also has its token's prefixes.
 	//   - The catalog keeps the jobs of earlier restores.
 	//   - A run with a job records how other runs have changed keys since its start, and a restore leaves such a run.
-	//   - A repeated write that stores a small value inline rejects the earlier swaps of its page, also if recent lacked its key.
+	//   - A swap lists the small values that it has merged, so that it drops no record of a repeated write.
+	//   - A shard has the ranges of its write IDs' times, so that it can lower a floor that wrong clocks have raised.
+	//   - Late results have a quota, and a cancellation without room covers only a prefix of its key.
 	//   - A survivor reports the records of its undecided writes.
 	//   - A successor records whether its predecessor may still answer.
 	//   - A holder stores the committed copy sequence that its disk covers, and a row marks objects with few holders.

@@ -33,7 +33,7 @@ var bulkRoutes = map[string]map[string]bulkRoute{
 	publicapi.KeysPath:    {http.MethodGet: {"list", listRoles, []string{"prefix", "after", "limit"}, (*Handler).serveKeys}},
 	publicapi.ChangesPath: {http.MethodPost: {"changes", listRoles, nil, (*Handler).serveChanges}},
 	publicapi.ScanPath:    {http.MethodGet: {"scan", listRoles, []string{"shard", "prefix", "start", "limit", "values", "restore"}, (*Handler).serveScan}},
-	publicapi.VersionPath: {http.MethodGet: {"scan", listRoles, []string{"shard"}, (*Handler).serveVersion}},
+	publicapi.VersionPath: {http.MethodGet: {"scan", listRoles, []string{"shard", "confirm_only"}, (*Handler).serveVersion}},
 	publicapi.ImportPath:  {http.MethodPost: {"import", wire.RoleWrite, []string{"if_absent", "max_version", "id", "cancel", "key", "restore", "delete", "run", "fence"}, (*Handler).serveImport}},
 	publicapi.RunPath: {
 		http.MethodGet:  {"other", wire.RoleWrite, []string{"run", "shards", "fence", "job", "max_version", "transient"}, (*Handler).serveRun},

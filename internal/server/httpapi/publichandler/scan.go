@@ -35,11 +35,13 @@ func (handler *Handler) serveScan(request *listener.Request, token wire.Token, q
 
 // serveVersion handles GET /v1/shards/version. The shard retains the later tombstones, so that the result is a valid max_version.
 func (handler *Handler) serveVersion(_ *listener.Request, token wire.Token, query *queryParameters) listener.Response {
-	shard := handler.getShardParameter(query)
+	shard, command := handler.getShardParameter(query), wire.ImportCommand{Action: wire.ImportRetainTombstones}
+	if query.getBoolean("confirm_only") {
+		// A suspension without a run changes nothing, but its result needs a zone confirmation too.
+		command.Action = wire.ImportSuspend
+	}
 	return handler.runAdmittedScan(token, query, func() listener.Response {
-		result, err := handler.updateImportRun(api.ImportRunRequest{
-			Shards: []wire.ShardID{shard}, Command: wire.ImportCommand{Action: wire.ImportRetainTombstones}, TokenHash: token.Hash,
-		})
+		result, err := handler.updateImportRun(api.ImportRunRequest{Shards: []wire.ShardID{shard}, Command: command, TokenHash: token.Hash})
 		return nodeaccess.NewResultResponse(publicapi.VersionResponse{Version: uint64(result.StartVersions[shard])}, err)
 	})
 }
