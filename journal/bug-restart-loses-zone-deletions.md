@@ -14,7 +14,8 @@ Storing it as an ordinary deletion would have skipped the confirmation, and dele
 
 **Open.** A node that is killed between a commit and that sync still leaves the commit's objects to the watermark, with or without a critical zone.
 A value that is still in the change feed is [deleted when its change expires](bug-lost-disk-leaks-feed-space.md), so this concerns older values.
-Only the leader queues them, and a member that applies the entry later does not. No fix was attempted: every member would have to store the deletions, or a new leader repeat them, and a wrong deletion loses data.
+Only the leader queues them, and a member that applies the entry later does not. No fix was built. A member that repeated the deletions of its log could be from a lost history, and only the worker of a flush knows what that has replaced.
+Letting relocation use the reserve would make the watermark cover every such leak, but a failed relocation would then take the space that deletes need.
 
 **Tests.** `TestNearlyFullNodeKeepsUnconfirmedDeletionsAcrossARestart`, which also restarts the node before, during and after a reset.
 `TestFullClusterCollectsAValueAfterACrashAtItsDelete` is the expected failure. It also requires the collection if the kill comes 1 s later, or the value is in the feed.

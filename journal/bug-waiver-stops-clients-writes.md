@@ -14,4 +14,12 @@
 
 A client that learns the horizon first, and dates the only ID of its *next* write there, avoids the first two. It still has the third, unless IDs at the horizon are exempt from that record and covered otherwise. That was not built.
 
+**Further options,** reasoned and not built.
+
+| Option | Verdict |
+|---|---|
+| Accept a lead only once majority + k members have stored it, and trust the record after a waiver | A waiver is also for more than k old disks, so a failed write could take effect. One stopped node of three would refuse a fast writer. |
+| Count the 5 minutes from the members' restarts | It holds only if those members were in every majority of the lost history, which a rotation to a shrunken group or a growth breaks. |
+| A client repeats a call that it began after the switch, with an ID at the horizon | No copy of that call has reached the lost history, which removes the first objection. It still needs the exemption above in the nodes, and a change of each client. Released clients and callers' own IDs would go on failing. |
+
 **Tests.** `TestImportWaitsForTheWriteDelayAfterAWaiver` covers the reports. `TestRepeatedPutIsSavedAtOnceAfterAWaiver` is the expected failure.
