@@ -63,6 +63,7 @@ func (s *State) applyCommand(command *wire.Command) Effect {
 	case *wire.NoOp:
 	case *wire.Write:
 		version := s.Metadata.Version
+		s.Metadata.RecentLimit = min(body.RecentLimit, MaxRecentSize)
 		if s.applyWrites(body, command, &effect); s.Metadata.Version != version {
 			effect.Changed = new(wire.NewSingleKeyRange(body.Record.Key))
 			s.Metadata.ApplyNextFormatRules(body)

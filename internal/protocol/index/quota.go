@@ -57,19 +57,22 @@ func (q quota) addCharge(token wire.TokenTag, oldUsage, newUsage, limit int) quo
 	return next
 }
 
+// getRecentLimit returns the size of recent at which the shard refuses writes.
+func (s *State) getRecentLimit() int { return cmp.Or(int(s.Metadata.RecentLimit), MaxRecentSize) }
+
 // chargeToken charges token, unless it is zero, with the growth from oldResultCount and oldRecentSize.
 func (s *State) chargeToken(token wire.TokenTag, oldResultCount, oldRecentSize int) {
 	if token == 0 {
 		return
 	}
 	s.results.ChargeToken(token, oldResultCount)
-	s.recentQuota = s.recentQuota.addCharge(token, oldRecentSize, s.recent.GetSize(), MaxRecentSize)
+	s.recentQuota = s.recentQuota.addCharge(token, oldRecentSize, s.recent.GetSize(), s.getRecentLimit())
 }
 
 // IsFull reports whether the shard has no room for a write of some token.
 func (s *State) IsFull() bool {
 	// The zero charge stands for the tokens without one.
 	return s.Shard != wire.SystemShard && slices.ContainsFunc(slices.Concat(s.results.GetCharges(), s.recentQuota, quota{{}}), func(charge wire.Charge) bool {
-		return !s.results.HasRoom(charge.Token) || !s.recentQuota.hasRoom(charge.Token, s.recent.GetSize(), MaxRecentSize)
+		return !s.results.HasRoom(charge.Token) || !s.recentQuota.hasRoom(charge.Token, s.recent.GetSize(), s.getRecentLimit())
 	})
 }

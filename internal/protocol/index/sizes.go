@@ -58,3 +58,15 @@ func (s *State) GetRecentBudget(now wire.Timestamp) int {
 	resultCount := max(s.GetResultCount(), s.results.EstimateCountSince(now.Add(-rateWindow))*int(DefaultResultRetention/rateWindow))
 	return int(GetBusyRecentBudget(float64(s.GetPageCount()), float64(resultCount), float64(s.results.GetLimit())))
 }
+
+// GetMinRecentLimit returns the least limit on recent, in bytes, below whose half s stays while its flushes succeed.
+func (s *State) GetMinRecentLimit(resultLimit int) int {
+	return 2 * (int(GetBusyRecentBudget(float64(s.GetPageCount()), math.MaxFloat64, float64(resultLimit))) + DefaultFreshBudget)
+}
+
+// EstimateUnflushedMemory returns the memory of recent and of the tail of the change feed, in bytes.
+func (s *State) EstimateUnflushedMemory() (recentSize, tailSize int) {
+	// itemOverhead covers the struct of a record, its node in a B-tree, and the rounding of its allocations.
+	const itemOverhead = 130
+	return s.recent.GetSize() + itemOverhead*s.recent.records.Len(), s.changes.tailSize + itemOverhead*s.changes.tail.getCount()
+}

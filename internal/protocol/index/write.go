@@ -50,7 +50,7 @@ func (s *State) admitWrite(write *wire.Write, token wire.TokenTag) (result wire.
 		result.Status = wire.StatusRestoring
 	case write.Record.Value != nil && write.Record.Value.Epoch < s.Watermark:
 		result.Status = wire.StatusBelowWatermark
-	case !s.recentQuota.hasRoom(token, s.recent.GetSize(), MaxRecentSize) || !s.results.HasRoomForWrite(token, write.IsIDOld):
+	case !s.recentQuota.hasRoom(token, s.recent.GetSize(), s.getRecentLimit()) || !s.results.HasRoomForWrite(token, write.IsIDOld):
 		result.Status = wire.StatusFull
 	default:
 		isAdmitted = true

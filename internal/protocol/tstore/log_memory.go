@@ -1,6 +1,7 @@
 package tstore
 
 import (
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -37,4 +38,47 @@ func (s *Store) getCompactionBytes(g *group) int {
 		return min(g.log.entryBytes, s.config.CompactionBytes)
 	}
 	return s.config.CompactionBytes
+}
+
+// recentMemoryDivisor gives the budget for the unflushed records and changes of a node's groups.
+const recentMemoryDivisor = 4
+
+// minTailLimit is the least that index.MaxTailSize is lowered to. It keeps two swaps of an import between the limits for values and for writes.
+const minTailLimit = 8 * index.DefaultImportSegmentSize
+
+// isImportAboveMemoryShare applies a lowered limit of the tail to imports. The state machine applies only the full one.
+func (g *group) isImportAboveMemoryShare(command *wire.Command) bool {
+	swap, isSwap := command.Body.(*wire.Swap)
+	return isSwap && len(swap.ImportedRecords) > 0 && g.store.computeRecentLimit(g) != 0 && g.isTailAbove(index.MaxTailSizeForValues, command)
+}
+
+// computeRecentLimit returns the size of recent that the other groups leave to g, or zero if index.MaxRecentSize applies.
+// It is never so low that a shard whose flushes succeed would notice it. The members are assumed to be like their leader.
+func (s *Store) computeRecentLimit(g *group) int {
+	if s.config.MemoryLimit == 0 || !g.raft.isLeader() {
+		return 0
+	}
+	state := g.machine.state
+	minLimit := state.GetMinRecentLimit(g.proposals.computeResultLimit())
+	// Quotas start at half of a limit.
+	if max(state.GetRecentSize(), state.GetChangeLog().GetTailSize()) <= minLimit/2 {
+		return 0
+	}
+	ownSize, _ := state.EstimateUnflushedMemory()
+	budget, backlogCount := int(s.config.MemoryLimit/recentMemoryDivisor), 0
+	freeSize := budget + ownSize
+	for _, other := range s.groups {
+		if other.machine.hasState() && !other.isRetired && other.address.Shard != wire.SystemShard {
+			recentSize, tailSize := other.machine.state.EstimateUnflushedMemory()
+			if freeSize -= recentSize + tailSize; other.machine.state.GetRecentSize() > minLimit/2 {
+				backlogCount++
+			}
+		}
+	}
+	// With freeSize alone, the limits would fall so late that the quotas left other tokens almost nothing.
+	share := int64(min(freeSize, budget/max(backlogCount, 1)))
+	if limit := max(int(share*int64(state.GetRecentSize()+1)/int64(ownSize+1)), minLimit); limit < index.MaxRecentSize {
+		return limit
+	}
+	return 0
 }

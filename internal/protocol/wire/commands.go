@@ -35,6 +35,8 @@ type Write struct {
 	IDScope uint64
 	// RetainedUntil, unless zero, sets ShardMetadata.CatchUpTime, because ID is too old for IsIDOld alone to retain its result.
 	RetainedUntil Timestamp
+	// RecentLimit replaces ShardMetadata.RecentLimit. The leader sets it, from its free memory.
+	RecentLimit uint32 `format:"8"`
 }
 
 // Cancel records that the write of Key with the given ID failed, unless it has a result already.

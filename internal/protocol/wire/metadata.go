@@ -49,6 +49,9 @@ type ShardMetadata struct {
 	// CorrectionEpoch is the last epoch in which WriteIDFloor.IsCorrection has lowered WriteIDTime, to CorrectedIDTime.
 	CorrectionEpoch Epoch     `format:"8"`
 	CorrectedIDTime Timestamp `format:"8"`
+
+	// RecentLimit, unless zero, lowers the size of the unflushed records at which the shard refuses writes.
+	RecentLimit uint32 `format:"8"`
 }
 
 // MetadataUpdate is a command that changes ShardMetadata, and no record. Its result is always StatusApplied.

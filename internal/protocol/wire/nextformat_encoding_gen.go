@@ -2345,11 +2345,11 @@ func (z *Settings) Msgsize() (s int) {
 	return
 }
 
-// marshal21Fields omits any later fields
-func (z *ShardMetadata) marshal21Fields(b []byte) (o []byte, err error) {
+// marshal22Fields omits any later fields
+func (z *ShardMetadata) marshal22Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendUint8(o, uint8(z.Format))
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendUint64(o, uint64(z.Version))
@@ -2369,16 +2369,17 @@ func (z *ShardMetadata) marshal21Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsRetired)
 	o = msgp.AppendUint64(o, uint64(z.CorrectionEpoch))
 	o = msgp.AppendInt64(o, int64(z.CorrectedIDTime))
+	o = msgp.AppendUint32(o, z.RecentLimit)
 	o = msgp.AppendUint64(o, z.WriteCount)
 	o = msgp.AppendInt64(o, int64(z.LastWriteAt))
 	return
 }
 
-// marshal19Fields omits any later fields
-func (z *ShardMetadata) marshal19Fields(b []byte) (o []byte, err error) {
+// marshal20Fields omits any later fields
+func (z *ShardMetadata) marshal20Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint8(o, uint8(z.Format))
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendUint64(o, uint64(z.Version))
@@ -2398,6 +2399,7 @@ func (z *ShardMetadata) marshal19Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsRetired)
 	o = msgp.AppendUint64(o, uint64(z.CorrectionEpoch))
 	o = msgp.AppendInt64(o, int64(z.CorrectedIDTime))
+	o = msgp.AppendUint32(o, z.RecentLimit)
 	return
 }
 
@@ -2430,9 +2432,9 @@ func (z *ShardMetadata) marshal17Fields(b []byte) (o []byte, err error) {
 func (z *ShardMetadata) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
 	case !isZero(z.WriteCount), !isZero(z.LastWriteAt):
-		return z.marshal21Fields(b)
-	case !isZero(z.CorrectionEpoch), !isZero(z.CorrectedIDTime):
-		return z.marshal19Fields(b)
+		return z.marshal22Fields(b)
+	case !isZero(z.CorrectionEpoch), !isZero(z.CorrectedIDTime), !isZero(z.RecentLimit):
+		return z.marshal20Fields(b)
 	default:
 		return z.marshal17Fields(b)
 	}
@@ -2442,6 +2444,7 @@ func (z *ShardMetadata) MarshalMsg(b []byte) ([]byte, error) {
 func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.CorrectionEpoch)
 	setZero(&z.CorrectedIDTime)
+	setZero(&z.RecentLimit)
 	setZero(&z.WriteCount)
 	setZero(&z.LastWriteAt)
 	var zb0001 uint32
@@ -2675,6 +2678,14 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecentLimit, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecentLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.WriteCount, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "WriteCount")
@@ -2709,7 +2720,7 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardMetadata) Msgsize() (s int) {
-	s = 3 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size
+	s = 3 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
@@ -5718,6 +5729,41 @@ func (z *ViewRequest) Msgsize() (s int) {
 	return
 }
 
+// marshal12Fields omits any later fields
+func (z *Write) marshal12Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 12
+	o = append(o, 0x9c)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendUint64(o, z.Fingerprint)
+	o, err = z.Record.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Record")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Condition.IfMatch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Condition", "IfMatch")
+		return
+	}
+	o, err = z.Condition.IfNoneMatch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Condition", "IfNoneMatch")
+		return
+	}
+	o = msgp.AppendBytes(o, (z.PageSeed)[:])
+	o = msgp.AppendUint64(o, uint64(z.PageVersion))
+	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	o = msgp.AppendBool(o, z.IsIDOld)
+	o = msgp.AppendUint64(o, z.IDScope)
+	o = msgp.AppendInt64(o, int64(z.RetainedUntil))
+	o = msgp.AppendUint32(o, z.RecentLimit)
+	o = msgp.AppendInt64(o, int64(z.ProposedAt))
+	return
+}
+
 // marshal11Fields omits any later fields
 func (z *Write) marshal11Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
@@ -5748,7 +5794,7 @@ func (z *Write) marshal11Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsIDOld)
 	o = msgp.AppendUint64(o, z.IDScope)
 	o = msgp.AppendInt64(o, int64(z.RetainedUntil))
-	o = msgp.AppendInt64(o, int64(z.ProposedAt))
+	o = msgp.AppendUint32(o, z.RecentLimit)
 	return
 }
 
@@ -5789,6 +5835,8 @@ func (z *Write) marshal10Fields(b []byte) (o []byte, err error) {
 func (z *Write) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
 	case !isZero(z.ProposedAt):
+		return z.marshal12Fields(b)
+	case !isZero(z.RecentLimit):
 		return z.marshal11Fields(b)
 	default:
 		return z.marshal10Fields(b)
@@ -5797,6 +5845,7 @@ func (z *Write) MarshalMsg(b []byte) ([]byte, error) {
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.RecentLimit)
 	setZero(&z.ProposedAt)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -5923,6 +5972,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecentLimit, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecentLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		{
 			var zb0006 int64
 			zb0006, bts, err = msgp.ReadInt64Bytes(bts)
@@ -5949,7 +6006,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size
 	return
 }
 

@@ -2345,11 +2345,11 @@ func (z *Settings) Msgsize() (s int) {
 	return
 }
 
-// marshal19Fields omits any later fields
-func (z *ShardMetadata) marshal19Fields(b []byte) (o []byte, err error) {
+// marshal20Fields omits any later fields
+func (z *ShardMetadata) marshal20Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint8(o, uint8(z.Format))
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendUint64(o, uint64(z.Version))
@@ -2369,6 +2369,7 @@ func (z *ShardMetadata) marshal19Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsRetired)
 	o = msgp.AppendUint64(o, uint64(z.CorrectionEpoch))
 	o = msgp.AppendInt64(o, int64(z.CorrectedIDTime))
+	o = msgp.AppendUint32(o, z.RecentLimit)
 	return
 }
 
@@ -2400,8 +2401,8 @@ func (z *ShardMetadata) marshal17Fields(b []byte) (o []byte, err error) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardMetadata) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
-	case !isZero(z.CorrectionEpoch), !isZero(z.CorrectedIDTime):
-		return z.marshal19Fields(b)
+	case !isZero(z.CorrectionEpoch), !isZero(z.CorrectedIDTime), !isZero(z.RecentLimit):
+		return z.marshal20Fields(b)
 	default:
 		return z.marshal17Fields(b)
 	}
@@ -2411,6 +2412,7 @@ func (z *ShardMetadata) MarshalMsg(b []byte) ([]byte, error) {
 func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.CorrectionEpoch)
 	setZero(&z.CorrectedIDTime)
+	setZero(&z.RecentLimit)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -2642,6 +2644,14 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecentLimit, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecentLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2656,7 +2666,7 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardMetadata) Msgsize() (s int) {
-	s = 3 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
+	s = 3 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size
 	return
 }
 
@@ -5484,8 +5494,42 @@ func (z *ViewRequest) Msgsize() (s int) {
 	return
 }
 
-// MarshalMsg implements msgp.Marshaler
-func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
+// marshal11Fields omits any later fields
+func (z *Write) marshal11Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 11
+	o = append(o, 0x9b)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendUint64(o, z.Fingerprint)
+	o, err = z.Record.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Record")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Condition.IfMatch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Condition", "IfMatch")
+		return
+	}
+	o, err = z.Condition.IfNoneMatch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Condition", "IfNoneMatch")
+		return
+	}
+	o = msgp.AppendBytes(o, (z.PageSeed)[:])
+	o = msgp.AppendUint64(o, uint64(z.PageVersion))
+	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	o = msgp.AppendBool(o, z.IsIDOld)
+	o = msgp.AppendUint64(o, z.IDScope)
+	o = msgp.AppendInt64(o, int64(z.RetainedUntil))
+	o = msgp.AppendUint32(o, z.RecentLimit)
+	return
+}
+
+// marshal10Fields omits any later fields
+func (z *Write) marshal10Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 10
 	o = append(o, 0x9a)
@@ -5517,8 +5561,19 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	return
 }
 
+// MarshalMsg implements msgp.Marshaler
+func (z *Write) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.RecentLimit):
+		return z.marshal11Fields(b)
+	default:
+		return z.marshal10Fields(b)
+	}
+}
+
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.RecentLimit)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -5644,6 +5699,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecentLimit, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecentLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5658,7 +5721,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size
 	return
 }
 

@@ -1,10 +1,8 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
@@ -43,14 +41,4 @@ func TestCacheGrowsBackToItsConfiguredSize(t *testing.T) {
 	if capacity := divided.computeCacheCapacity(0, 4*divided.cacheSize); capacity != divided.cacheSize {
 		t.Errorf("the capacity is %d, expected %d", capacity, divided.cacheSize)
 	}
-}
-
-// In a cluster of 3 nodes, each node has every shard.
-func TestUnflushedRecordsOfAllShardsFitInTheMemoryLimit(t *testing.T) {
-	const shardCount = 8
-	var violation error
-	if size, limit := int64(shardCount*index.MaxRecentSize), divideWithLargestCache(t).memoryLimit; size >= limit {
-		violation = fmt.Errorf("%d shards accept %d MiB of unflushed records, and memory_limit is %d MiB", shardCount, size>>20, limit>>20)
-	}
-	knownbug.ExpectFailure(t, "bug-shard-state-ignores-memory-limit", violation)
 }
