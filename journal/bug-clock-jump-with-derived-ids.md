@@ -14,7 +14,8 @@ After an outage, a shard with only such writes thus keeps that many results for 
 Lowering the floor had been rejected, because an ID whose result was evicted could take effect again. But a jump leaves a gap in which no ID was ever used.
 From format 8 on, the state covers the times of all clients' IDs with a few ranges. The leader lowers a floor that is over 19 minutes ahead into such a gap, and the ranges stay expired.
 
-On three real nodes whose clocks were a year ahead during 40,000 writes, a write was saved 5 s after the clocks were corrected. Without the fix, writes still got 410 after 70 s (one run each).
+The leader first waits 19 minutes from the backward step. The first version did not, and saved a write 5 s after the clocks were corrected.
+An independent test, `backward_step_repeats_write`, then stepped all clocks back for a minute into a gap. That looks the same, so the shard evicted its current results, and a copy of a PUT without an ID undid a later write.
 
 | Other option | Verdict |
 |---|---|
@@ -29,11 +30,10 @@ Three things had relied on a floor that never returns, and a duplicate of either
 - A derived ID is in no range, or writes without an ID would be refused when the wrong time comes. They get 428 until the floor moves again, and always if their value precedes the correction.
 - A repeated write and the release of a value were answered without a command, and so without a range. Such an answer now needs one.
 
-**Cost.** Each command looks up its IDs in at most 8 ranges. After a correction, writes without an ID get 428 for 19 minutes, and every earlier ID is `expired`.
-A backward step of most clocks, into an hour in which a shard had no write, looks the same, and has that cost too.
+**Cost.** Each command looks up its IDs in at most 8 ranges. The shard refuses all writes for about 20 minutes after the clocks are corrected, and writes without an ID for 19 more. Every earlier ID is then `expired`.
 
 **What remains.** If writers had the wrong time too, the shard refuses new IDs when that time comes, for as long as those writers had used it. `status --check` reports that. Telling those IDs from new ones would need every result.
 No correction is possible if the floor passed the present before the finalization of format 8, or if a restore or a waiver ran meanwhile.
 
 **Tests.** `TestWritesDuringAClockJumpKeepTheFloorInThePast`, `TestFloorCatchesUpBeforeWritesWithoutAnIDFillTheShard` and `TestWritesResumeAfterAClockJumpThatFilledAShard`.
-`TestCorrectionsChangeNoFinalAnswer` draws arbitrary floors and IDs, and `TestDuplicatesFromBeforeACorrectionDeleteNoValue` covers the first two items above. `TestWriteOfAClockJumpStaysExpiredWhenItsTimeComes` ends with the expected failure.
+`TestBriefBackwardStepEvictsNoResult` covers the wait. `TestCorrectionsChangeNoFinalAnswer` draws arbitrary floors and IDs, and `TestDuplicatesFromBeforeACorrectionDeleteNoValue` covers the first two items above. `TestWriteOfAClockJumpStaysExpiredWhenItsTimeComes` ends with the expected failure.

@@ -116,12 +116,33 @@ func TestWritesResumeAfterAClockJumpThatFilledAShard(t *testing.T) {
 	f.RunFor(time.Minute)
 	f.stepEveryClock(-jump, false)
 	f.RunFor(time.Minute)
+	f.require(f.getStatus().ExpiresCurrentIDs, "the status does not report the floor in the future")
+	f.RunFor(index.DefaultResultRetention)
 	f.saveVia(0, f.NewPut(1, inlineSize))
 	f.saveVia(0, f.NewPut(2, objectSize))
 	f.require(!f.getStatus().ExpiresCurrentIDs && f.getStatus().ResultCount == 2, "the status is %+v", f.getStatus())
 	f.RunFor(index.DefaultResultRetention)
 	_, err = f.sendWithoutID(0)
 	f.require(err == nil, "after the retention, a write without an ID returned %v", err)
+}
+
+// The clocks step back into an hour in which the shard had no write.
+func TestBriefBackwardStepEvictsNoResult(t *testing.T) {
+	const step = 90 * time.Minute
+	f := startSpanningFixture(t, 3)
+	f.RunFor(2 * step)
+	first := f.newPutWithoutID(0)
+	f.require(f.sendUnrecordedWrite(0, first) == nil, "the first write failed")
+	second := f.NewPut(0, inlineSize)
+	f.require(f.sendUnrecordedWrite(0, second) == nil, "the second write failed")
+	f.stepEveryClock(-step, false)
+	f.RunFor(10 * time.Minute)
+	f.stepEveryClock(step, false)
+	f.RunFor(time.Minute)
+	err := f.sendUnrecordedWrite(0, first)
+	f.require(errors.Is(err, api.ErrWriteIDRequired), "a copy of the first write returned %v", err)
+	err = f.sendUnrecordedWrite(0, second)
+	f.require(err == nil, "the repetition of the second write returned %v", err)
 }
 
 // The writer's clock jumps too, and the shard evicts its result before the clocks are corrected.
@@ -135,7 +156,7 @@ func TestWriteOfAClockJumpStaysExpiredWhenItsTimeComes(t *testing.T) {
 	f.saveVia(0, write)
 	f.RunFor(time.Hour)
 	f.stepEveryClock(-jump, false)
-	f.RunFor(time.Minute)
+	f.RunFor(index.DefaultResultRetention + time.Minute)
 	later := f.saveVia(0, f.NewPut(0, inlineSize))
 
 	// This step stands for the time that passes until the ID is current.

@@ -47,7 +47,7 @@ func checkNodesCanServe(status adminapi.ClusterStatus) error {
 			return fmt.Errorf("shard %d is full, and refuses writes", shard.Shard)
 		}
 		if shard.ExpiresCurrentIDs {
-			return fmt.Errorf("shard %d expires every current write ID, because most clocks were ahead: correct them and wait a minute; if it lasts, wait for the time that they showed, or restore a new backup into a new cluster", shard.Shard)
+			return fmt.Errorf("shard %d expires every current write ID, because most clocks were ahead: correct them and wait 20 minutes; if it lasts, wait for the time that they showed, or restore a new backup into a new cluster", shard.Shard)
 		}
 	}
 	if err := checkPublicAccess(status.PublicAccess); err != nil {

@@ -38,6 +38,8 @@ type Tracker struct {
 	origin, leastOrigin wire.Timestamp
 	// earliestOrigin is the lower bound of the last measurement, including the error of its round trips.
 	earliestOrigin wire.Timestamp
+	// steppedBackAt is the monotonic time of the first measurement, or of the last one that found a backward step.
+	steppedBackAt time.Duration
 	// confirmedOrigin is the last result of a conclusive sample.
 	confirmedOrigin wire.Timestamp
 	// originBounds is the range that the conclusive samples allow, also those too wide for a measurement. It starts as zero.
@@ -133,6 +135,11 @@ func SubtractClockError(timestamp wire.Timestamp) wire.Timestamp {
 // While HasClusterTime is false, it precedes every real time.
 func (t *Tracker) GetSteadyTimestamp() wire.Timestamp { return t.leastOrigin.Add(t.clock.Now()) }
 
+// HasAdvancedFor reports that this process has had the cluster time for duration, without a backward step.
+func (t *Tracker) HasAdvancedFor(duration time.Duration) bool {
+	return t.isMeasured && t.clock.Now()-t.steppedBackAt >= duration
+}
+
 // HasPassed reports whether the cluster time is known to be after timestamp.
 func (t *Tracker) HasPassed(timestamp wire.Timestamp) bool {
 	return timestamp < t.GetTimeBounds().Lower
@@ -171,6 +178,9 @@ func (t *Tracker) narrowOriginBounds(bounds interval) {
 
 // setOrigin adopts the result of s.
 func (t *Tracker) setOrigin(origin wire.Timestamp, s *sample) {
+	if !t.isMeasured || origin < t.origin.Add(-wire.MaxClockSkew) {
+		t.steppedBackAt = t.clock.Now()
+	}
 	t.isMeasured, t.origin, t.leastOrigin = true, origin, min(origin, cmp.Or(t.leastOrigin, origin))
 	lowers, uppers := sortBounds(s.readings)
 	t.earliestOrigin = lowers[len(lowers)-s.quorum]

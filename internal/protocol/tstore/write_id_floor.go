@@ -82,12 +82,12 @@ func (f *writeIDFloor) advanceFloor() {
 }
 
 // needsCorrection reports that the floor is far ahead of present, and that a correction would admit the IDs of about that
-// time. After a backward step of the clocks, the IDs that the shard has decided usually rule that out.
+// time. A wrong backward step looks like the end of a forward one, so the results that it evicts must have had their retention.
 func (f *writeIDFloor) needsCorrection(present wire.Timestamp) bool {
 	state := f.machine.state
 	floor := state.GetCorrectedFloor(present)
 	return floor.Add(minCorrection) < state.Metadata.WriteIDTime && floor.Add(-2*wire.MaxWriteIDLead) < present &&
-		!state.HasGenesisFloor(f.createdAt.Add(-f.config.ResultRetention))
+		f.endpoint.HasAdvancedFor(index.DefaultResultRetention) && !state.HasGenesisFloor(f.createdAt.Add(-f.config.ResultRetention))
 }
 
 // getCatchUpFloor returns how far the write ID floor may advance at once. A correction of the floor is costly, so it follows a
