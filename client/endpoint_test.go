@@ -100,3 +100,12 @@ func TestBulkRequestLeavesAFaultyNodeBehindALoadBalancer(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownVersionIsUnchangedIfAProxyRemovesTheCondition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startFakeNetwork(t, 1, func(receivedRequest) behaviour { return sendValue })
+		if item, err := network.client.GetIfChanged(t.Context(), "key", 7); !errors.Is(err, ErrNotModified) || item.Value != nil {
+			t.Errorf("got %+v and the error %v, expected ErrNotModified", item, err)
+		}
+	})
+}

@@ -39,7 +39,8 @@ func (client *Client) GetIfChanged(ctx context.Context, key string, knownVersion
 	switch {
 	case err != nil:
 		return Item{}, err
-	case reply.status == http.StatusNotModified:
+	// The status is 200 if a proxy has removed the condition.
+	case reply.status == http.StatusNotModified || reply.version == knownVersion:
 		return Item{Version: knownVersion}, ErrNotModified
 	default:
 		return Item{Value: reply.body, Version: reply.version}, nil

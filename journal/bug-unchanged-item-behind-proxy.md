@@ -5,3 +5,5 @@ An independent test of f9b6cd42 showed that, in Node.js, it returned the item in
 **Cause.** Only a 304 counted as unchanged.
 
 **Fix.** A 200 with the known version counts too. The second test of `conditional-read.test.ts` shows it.
+
+A later review found the same in Go's `GetIfChanged`, which has the same fix. Test: `TestKnownVersionIsUnchangedIfAProxyRemovesTheCondition`.
