@@ -3,6 +3,7 @@
 import itertools
 import json
 import queue
+import socket
 import tempfile
 import threading
 import time
@@ -162,6 +163,18 @@ class ScriptedNodeTest(unittest.TestCase):
 
         client = create_client([self.start_node(respond_once)], write_timeout=15)
         self.assertEqual(client.put("key", bytes(size)), 7)
+
+    def test_read_tries_the_second_address_of_a_name_whose_first_is_silent(self) -> None:
+        port = int(self.start_node(PREDECESSOR).rpartition(":")[2])
+        self.enterContext(socket.create_server(("127.0.0.2", port)))
+        resolve = socket.getaddrinfo
+
+        def resolve_name(host: str, *arguments: Any, **options: Any) -> list[Any]:
+            hosts = ["127.0.0.2", "127.0.0.1"] if host == "localhost" else [host]
+            return [entry for address in hosts for entry in resolve(address, *arguments, **options)]
+
+        self.enterContext(mock.patch("socket.getaddrinfo", resolve_name))
+        self.assertEqual(create_client([f"http://localhost:{port}"]).get("key").version, 7)
 
     def test_progress_of_a_medium_download_is_tracked(self) -> None:
         url = self.start_node(lambda _: Response(200, {"Shiftkv-Size": "64000"}, bytes(64_000)))

@@ -64,6 +64,8 @@ class Attempt:
     ) -> None:
         self.transfer: Transfer | None = None
         self.is_downloading = False
+        # Selects one address of the endpoint's name. With 0, all are tried in turn, each until the socket's timeout.
+        self.address_index = 0
         self.started_at = time.monotonic()
         self.endpoint = endpoint
         self.cluster_id = cluster_id
@@ -78,7 +80,7 @@ class Attempt:
     def fetch_reply(self, request: Request) -> Reply:
         try:
             with contextlib.closing(self._create_connection()) as connection:
-                connection.connect()
+                self._open_connection(connection)
                 self._enable_cancellation(connection.sock)
                 return self._exchange_messages(connection, request)
         except NETWORK_ERRORS as error:
@@ -107,6 +109,18 @@ class Attempt:
         if self.endpoint.is_tls:
             return http.client.HTTPSConnection(host, port, timeout=timeout, context=self._tls_context)
         return http.client.HTTPConnection(host, port, timeout=timeout)
+
+    def _open_connection(self, connection: http.client.HTTPConnection) -> None:
+        if self.address_index == 0:
+            connection.connect()
+            return
+        entries = socket.getaddrinfo(connection.host, connection.port, type=socket.SOCK_STREAM)
+        address = str(entries[self.address_index % len(entries)][4][0])
+        connection.sock = socket.create_connection((address, connection.port), connection.timeout)
+        connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if self.endpoint.is_tls:
+            tls_context = self._tls_context or ssl.create_default_context()
+            connection.sock = tls_context.wrap_socket(connection.sock, server_hostname=connection.host)
 
     def _limit_timeout(self, seconds: float) -> float:
         """A timeout of 0 would make the socket non-blocking."""

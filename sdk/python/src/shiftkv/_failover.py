@@ -137,7 +137,7 @@ class Call:
         return min(downloads, key=lambda attempt: attempt.started_at, default=None)
 
     def _review_single_url(self, now: float) -> None:
-        """A single URL may be a load balancer, which sends each attempt to another node."""
+        """Through a load balancer or a name with several addresses, each attempt may reach another node."""
         if downloading := self._find_single_url_download():
             for attempt in self._list_attempts():
                 if attempt is not downloading:
@@ -178,6 +178,7 @@ class Call:
             self._comparison_count += 1
         self._idle_endpoints.remove(endpoint)
         attempt = self._pending_attempts[endpoint] = Attempt(endpoint, cluster.id, cluster.tls_context, self._deadline)
+        attempt.address_index = self._attempt_count if self._is_read_of_single_url() else 0
         self._attempt_count += 1
         self._last_attempt_time = now
 
