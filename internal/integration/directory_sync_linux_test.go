@@ -62,3 +62,11 @@ func TestTokenCreationSyncsTheRemovalOfItsCheckpoint(t *testing.T) {
 		c.runCommand("token create --role write --file", inputPath, "--output", filepath.Join(directory, "tokens.jsonl"))
 	})
 }
+
+func TestChangesSyncsTheDirectoryOfItsCursor(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	requireDirectorySyncs(t, func(directory string) {
+		cluster.requireRun(0, "", "changes", "--cursor-file", filepath.Join(directory, "cursor"))
+	})
+}

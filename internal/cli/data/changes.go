@@ -19,6 +19,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/jsonlines"
 	"github.com/jorvik-press/shiftkv/internal/cli/textfile"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 const (
@@ -178,13 +179,21 @@ func (p *changePrinter) printFeed(ctx context.Context, feed *client.Feed) error 
 		case err != nil:
 			return fmt.Errorf("write the changes: %w", err)
 		}
-		if err := renameio.WriteFile(p.cursorPath, []byte(batch.Cursor+"\n"), 0o644, renameio.WithTempDir(filepath.Dir(p.cursorPath))); err != nil {
+		if err := p.saveCursor(batch.Cursor); err != nil {
 			return fmt.Errorf("write the cursor: %w", err)
 		}
 		if p.savedAt, p.hasSavedStart = time.Now(), batch.HasAllCurrentKeys; isLast {
 			return nil
 		}
 	}
+}
+
+// saveCursor syncs the directory, because a new cursor after a power loss would report no deletion of the keys already printed.
+func (p *changePrinter) saveCursor(cursor string) error {
+	if err := renameio.WriteFile(p.cursorPath, []byte(cursor+"\n"), 0o644, renameio.WithTempDir(filepath.Dir(p.cursorPath))); err != nil {
+		return err
+	}
+	return config.SyncParentDirectory(p.cursorPath)
 }
 
 // printChanges returns once the cursor may pass changes.
