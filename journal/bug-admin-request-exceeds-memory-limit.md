@@ -10,6 +10,6 @@
 **Fix.** The scope is checked before the body is read. The values of a body are counted before any is allocated, and a [delegation](delegation-limits.md) has one request in progress on a node.
 The same request now gets 403 with an unchanged peak of 33 MiB.
 
-**Cost.** A token with a prefix sends at most 1,000 IDs or holders at once. Concurrent requests of tokens without a prefix are bounded only by the 128 connections.
+**Cost.** A token with a prefix sends at most 1,000 IDs or holders at once. Concurrent requests of tokens without a prefix share [a budget](bug-token-catalog-exceeds-memory-limit.md).
 
 **Tests.** `TestRefusedImportAllocatesInProportionToItsBody`, `TestBodyWithTooManyValuesIsRefusedBeforeItIsDecoded`, `TestDelegationHasOneRequestInProgressAndDropsAnAbandonedOne`.

@@ -1,4 +1,4 @@
-# A token with a prefix filled the catalog beyond `memory_limit`
+# Tokens filled the catalog beyond `memory_limit`
 
 **Found by** an independent test of crashes and memory.
 
@@ -12,6 +12,28 @@ With 40,000 tokens, 8 concurrent listings gave 325 MiB.
 
 **Cost.** Each creation by such a token scans the catalog once more, and conflicts with the others of its delegation.
 
-**Still open.** A token without a prefix can still fill the catalog, with the memory above. A listing has no pages, and a revocation is one log entry. No fix was tried. `TestListingOfAFullCatalogFitsASmallMemoryLimit` is the expected failure.
+**Second fix.** A token without a prefix could still fill the catalog. With 80,000 tokens and 256 MiB, 8 concurrent listings took a node to 553 MiB.
 
-**Tests.** `TestDescendantsOfATokenWithAPrefixShareOneQuota`, `TestListingOfOneTokenDoesNotCopyTheCatalog`.
+- A node creates tokens only while the catalog, with the copies that a revocation of all would make, fits into half of its limit. A heap profile gave 320 bytes for each record besides its size. Old tombstones make room first, as before.
+- Listings, revocations, reviews and large bodies wait for a budget of a quarter of the limit, which they hold until their response is sent.
+- Those requests copy the tokens once, and encode their response into a buffer of its exact size.
+
+Three nodes got as many tokens as they accepted, a listing, 8 concurrent listings, and a revocation of all:
+
+| `memory_limit` | Tokens | Highest peak, MiB |
+|---|---|---|
+| 256 MiB | 93,000 | 247 |
+| 128 MiB, without the concurrent listings | 46,000 | 121, 130 and 123 |
+
+| Option | Result |
+|---|---|
+| Pages, and revocations in batches | Not built. Released clients expect one list, and a revocation is atomic. |
+| Release the budget before the response is sent, and close the oldest large response beyond a second budget | 3 of 8 concurrent listings on loopback lost their connection. |
+| Wait for a slow client | A stolen token could then delay its own revocation. So a request that keeps another waiting may transfer for only 3 s. |
+
+**Cost.** A limit of 128 MiB holds about 40,000 tokens, and the full 41 MiB needs up to 1 GiB. A listing or revocation decodes the catalog twice more. One that waits for 10 s gets 503.
+
+**Still open.** At 128 MiB, the revocation of a whole full catalog has no margin: one run of three exceeded the limit by 2 MiB, while Pebble held the entry and the catalog's records at once.
+A node with less memory than the creating one is not protected.
+
+**Tests.** `TestDescendantsOfATokenWithAPrefixShareOneQuota`, `TestListingOfOneTokenDoesNotCopyTheCatalog`, `TestListingOfAFullCatalogFitsASmallMemoryLimit`, `TestMemoryLimitBoundsTheTokens` and `TestLargeRequestWaitsForMemoryButNotForASlowClient`.

@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -46,4 +48,30 @@ func TestConcurrentTokenUpdatesShareTheCatalogLimit(t *testing.T) {
 			f.require(errors.Is(err, api.ErrShardFull), "the retry returned %v, expected ErrShardFull", err)
 		})
 	}
+}
+
+func TestMemoryLimitBoundsTheTokens(t *testing.T) {
+	const batchSize, minCount, maxCount = 2000, 40_000, 50_000
+	config := newConfig()
+	config.NodeCount, config.MemoryLimit, config.Settings.EpochDuration = 1, 128<<20, time.Hour
+	f, tokenCount := startFixture(t, config), 0
+	var update api.CatalogUpdate
+	for err := error(nil); !errors.Is(err, api.ErrShardFull); {
+		f.require(err == nil && tokenCount <= maxCount, "the catalog has %d tokens, and the last creation returned %v", tokenCount, err)
+		tokenCount, update.PutTokens = tokenCount+len(update.PutTokens), nil
+		for index := range batchSize {
+			hash := wire.Digest(sha256.Sum256(fmt.Append(nil, tokenCount+index)))
+			update.PutTokens = append(update.PutTokens, wire.Token{
+				Hash: hash, Roles: wire.RoleWrite, Prefix: "newsroom.example.org/", Holder: "editor@newsroom.example.org", Issuer: "operator@example.org",
+				CreatedAt: f.Genesis.CreatedAt, Ancestors: "0123456789abcdef", AncestorLineages: "0123456789abcdef",
+			})
+		}
+		f.readCurrentCatalog()
+		_, err = runCall(f, 0, func(operations api.Operations, done func(wire.Version, error)) {
+			operations.UpdateCatalog(update, done)
+		})
+	}
+	f.require(tokenCount >= minCount, "the catalog was full at %d tokens", tokenCount)
+	// The replacement of a token, as in an offboarding, still works.
+	f.updateCatalog(api.CatalogUpdate{PutTokens: update.PutTokens, DeleteTokens: []wire.Digest{sha256.Sum256([]byte("0"))}})
 }

@@ -27,14 +27,13 @@ func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Ver
 	change := directory.EncodeChange(update)
 	switch {
 	case len(update.PutTokens) > 0:
-		var hasCapacity bool
-		change.Records, hasCapacity = c.directory.Catalog.PlanCapacityForTokens(change.Records)
-		if !hasCapacity && (len(update.DeleteTokens) == 0 || !c.directory.Catalog.HasCapacityForReplacement(change.Records)) {
+		// Concurrent updates plan with the same free space, so the system shard checks it again.
+		change.Records, change.SizeLimit = c.directory.Catalog.PlanCapacityForTokens(change.Records, c.config.MemoryLimit)
+		if change.SizeLimit == 0 && (len(update.DeleteTokens) == 0 || !c.directory.Catalog.HasCapacityForReplacement(change.Records)) {
 			done(0, api.ErrShardFull)
 			return
 		}
-		// Concurrent updates have planned with the same free space, so the system shard checks it again.
-		if change.SizeLimit = directory.CreationSizeLimit; len(update.DeleteTokens) > 0 {
+		if len(update.DeleteTokens) > 0 {
 			change.SizeLimit = directory.ReplacementSizeLimit
 		}
 	case update.IsSizeLimited, slices.ContainsFunc(change.Records, func(record wire.Record) bool { return strings.HasPrefix(record.Key, catalogtable.HolderKeyPrefix) }):

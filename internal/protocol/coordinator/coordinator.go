@@ -29,6 +29,8 @@ type Config struct {
 	// From LargeGroupSize members, writes go through a relay, and values up to FreshValueSize go in the log.
 	LargeGroupSize int
 	FreshValueSize int
+	// MemoryLimit, unless zero, is that of the process. It limits the tokens that this node creates.
+	MemoryLimit int64
 }
 
 // Coordinator is one node's entry point for requests.

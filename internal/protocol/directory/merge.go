@@ -41,6 +41,7 @@ func (c *Catalog) Merge(view *wire.View) {
 	} else {
 		c.changes.addView(view)
 	}
+	mutations = slices.Grow(mutations, len(view.Records))
 	for _, record := range view.Records {
 		c.setRecord(record)
 		delta.addRecord(c.Roster, record)

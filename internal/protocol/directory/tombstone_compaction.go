@@ -16,42 +16,72 @@ const (
 	keptTombstoneSize = 8 << 20
 	// compactionSlackSize is freed beyond the need, so that few creations have to raise the tombstone compaction.
 	compactionSlackSize = 1 << 20
+	// Besides its size, a record takes recordMemorySize in the catalog and in the state of the system shard. A revocation takes
+	// tokenCopyMemorySize and twice the size for each token. journal/bug-token-catalog-exceeds-memory-limit.md has the measurements.
+	recordMemorySize, tokenCopyMemorySize = 320, 600
 	// CreationSizeLimit is the size up to which new tokens may grow the catalog.
 	CreationSizeLimit = catalogtable.MaxSize - reservedCatalogSize
 	// ReplacementSizeLimit adds the part of reservedCatalogSize that replacements of tokens and tombstones of holders may use.
 	ReplacementSizeLimit = CreationSizeLimit + 256<<10
 )
 
-// PlanCapacityForTokens returns records, with a tombstone compaction that drops the oldest tombstones if they need that space.
-// hasCapacity reports whether they then fit into the catalog without using reservedCatalogSize.
-func (c *Catalog) PlanCapacityForTokens(records []wire.Record) (_ []wire.Record, hasCapacity bool) {
-	excessSize := -CreationSizeLimit
-	c.visitRecords("", func(record wire.Record) { excessSize += page.GetRecordSize(&record) })
-	for _, record := range records {
-		excessSize += page.GetRecordSize(&record)
+// computeRecordWeight returns the share of CreationSizeLimit that record takes: its size, or more if memoryLimit is small.
+// The catalog may take half of that, with the copies of its tokens in a revocation of all. Zero is no limit.
+func computeRecordWeight(record *wire.Record, memoryLimit int64) int {
+	size := page.GetRecordSize(record)
+	if memoryLimit == 0 {
+		return size
 	}
-	if excessSize <= 0 {
-		return records, true
+	memorySize := size + recordMemorySize
+	if !record.IsTombstone && strings.HasPrefix(record.Key, tokenKeyPrefix) {
+		memorySize += 2*size + tokenCopyMemorySize
+	}
+	return max(size, int(int64(memorySize)*CreationSizeLimit/(memoryLimit/2)))
+}
+
+// PlanCapacityForTokens returns records, with a tombstone compaction that drops the oldest tombstones if they need that space.
+// sizeLimit is zero unless they then fit into memoryLimit, and into the catalog without using reservedCatalogSize. Otherwise it
+// is the size up to which concurrent creations fit too.
+func (c *Catalog) PlanCapacityForTokens(records []wire.Record, memoryLimit int64) (_ []wire.Record, sizeLimit int) {
+	var total recordSum
+	c.visitRecords("", func(record wire.Record) { total = total.addRecord(&record, memoryLimit) })
+	for _, record := range records {
+		total = total.addRecord(&record, memoryLimit)
+	}
+	if total.weight <= CreationSizeLimit {
+		return records, total.computeSizeLimit()
 	}
 	compaction := catalogtable.TombstoneCompaction{Version: c.Version, KeptTokens: c.genesisTokens}
-	droppableSize, sizes := -keptTombstoneSize, map[wire.Version]int{}
+	droppableSize, sums := -keptTombstoneSize, map[wire.Version]recordSum{}
 	c.visitRecords("", func(record wire.Record) {
 		if compaction.DropsRecord(&record) {
 			droppableSize += page.GetRecordSize(&record)
-			sizes[record.Version] += page.GetRecordSize(&record)
+			sums[record.Version] = sums[record.Version].addRecord(&record, memoryLimit)
 		}
 	})
-	droppedSize := 0
-	for _, version := range slices.Sorted(maps.Keys(sizes)) {
-		if droppedSize >= excessSize+compactionSlackSize || droppedSize+sizes[version] > droppableSize {
+	for _, version := range slices.Sorted(maps.Keys(sums)) {
+		dropped := sums[version]
+		if droppableSize -= dropped.size; droppableSize < 0 || total.weight <= CreationSizeLimit-compactionSlackSize {
 			break
 		}
-		compaction.Version, droppedSize = version, droppedSize+sizes[version]
+		compaction.Version, total = version, recordSum{total.size - dropped.size, total.weight - dropped.weight}
 	}
-	if droppedSize < excessSize {
-		return records, false
+	if total.weight > CreationSizeLimit {
+		return records, 0
 	}
-	return append(records, compaction.EncodeRecord()), true
+	return append(records, compaction.EncodeRecord()), total.computeSizeLimit()
+}
+
+// recordSum has the sums of page.GetRecordSize and of computeRecordWeight.
+type recordSum struct{ size, weight int }
+
+func (sum recordSum) addRecord(record *wire.Record, memoryLimit int64) recordSum {
+	return recordSum{sum.size + page.GetRecordSize(record), sum.weight + computeRecordWeight(record, memoryLimit)}
+}
+
+// computeSizeLimit returns the size at which records of the same kinds would weigh CreationSizeLimit.
+func (sum recordSum) computeSizeLimit() int {
+	return int(int64(sum.size) * CreationSizeLimit / int64(sum.weight))
 }
 
 // HasCapacityForReplacement reports whether records free space, or leave room for a full audit log. Without that

@@ -170,7 +170,7 @@ func planReview(
 func reviewTokens(catalog api.Catalog, actor wire.Token, request adminapi.ReviewRequest) (_ adminapi.Review, isTrusted map[string]bool) {
 	isKept, isValid, isTrusted := newIDSet(request.KeepTokens), idSet{}, map[string]bool{}
 	matchesHolder := newHolderMatcher(request.Holders, false)
-	tokens := slices.DeleteFunc(slices.Collect(catalog.Tokens), func(token wire.Token) bool {
+	tokens := slices.DeleteFunc(collectTokens(catalog), func(token wire.Token) bool {
 		if token.Hash == actor.Hash {
 			return request.ReplacesOwnToken
 		}

@@ -44,15 +44,17 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 	if err != nil {
 		return adminapi.Revocation{}, err
 	}
-	var revoked []wire.Token
+	// The commit needs the memory of the plan, so only these remain of it.
+	documents, isActorRevoked := []adminapi.Token{}, false
 	var predecessorIDs, listedIDs []string
 	version, err := s.commitAfterImportFence(ctx, actor, request, now, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
 		if listedIDs, err = s.selectListedTokens(catalog, actor, request); err != nil {
 			return update, err
 		}
-		revoked, update, err = planRevocation(catalog, actor, request, now, listedIDs...)
+		revoked, update, err := planRevocation(catalog, actor, request, now, listedIDs...)
+		documents, isActorRevoked = describeTokens(revoked), slices.Contains(revoked, actor)
 		if err == nil && len(request.IDs) > 0 && !request.KeepsCreated && s.getTokenOrigin(catalog).FirstVersion == 0 {
-			err = checkFormat1Children(slices.Collect(catalog.Tokens), revoked, actor)
+			err = checkFormat1Children(collectTokens(catalog), revoked, actor)
 		}
 		if record := catalog.Succession; err == nil && len(revoked) > 0 && record.IsRetired() && !request.IsForRetiredCluster {
 			err = adminapi.ErrRefused.WithDetail("this cluster is retired, so revoke the tokens in its successor, %s. "+
@@ -66,11 +68,11 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 	if errors.Is(err, api.ErrShardFull) {
 		return adminapi.Revocation{}, adminapi.ErrRefused.WithDetail("the catalog is full: revoke one holder at a time, and without replacing your own token")
 	}
-	revocation := adminapi.Revocation{Tokens: describeTokens(revoked), ListedCount: len(listedIDs), Predecessors: predecessorIDs, IsDryRun: request.IsDryRun}
+	revocation := adminapi.Revocation{Tokens: documents, ListedCount: len(listedIDs), Predecessors: predecessorIDs, IsDryRun: request.IsDryRun}
 	if err != nil || request.IsDryRun {
 		return revocation, err
 	}
-	if len(revoked) > 0 && (request.ReplacementSHA256 != "" || !slices.Contains(revoked, actor)) {
+	if len(documents) > 0 && (request.ReplacementSHA256 != "" || !isActorRevoked) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, firstFloorTimeout)
 		defer cancel()
@@ -202,11 +204,26 @@ func buildReplacement(actor wire.Token, request adminapi.RevokeTokensRequest, no
 	return token, nil
 }
 
+// collectTokens counts the tokens first, because a growing slice would take over twice their memory.
+func collectTokens(catalog api.Catalog) []wire.Token {
+	return slices.AppendSeq(make([]wire.Token, 0, countTokens(catalog, wire.Token{})), catalog.Tokens)
+}
+
+// countTokens returns the number of tokens that actor covers.
+func countTokens(catalog api.Catalog, actor wire.Token) (tokenCount int) {
+	for token := range catalog.Tokens {
+		if actor.CoversToken(&token) {
+			tokenCount++
+		}
+	}
+	return tokenCount
+}
+
 func planRevocation(
 	catalog api.Catalog, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp, listedIDs ...string,
 ) (revoked []wire.Token, update api.CatalogUpdate, err error) {
-	stored := slices.Collect(catalog.Tokens)
-	selection, err := selectTokens(catalog, stored, actor, request, now, listedIDs...)
+	stored := collectTokens(catalog)
+	selection, err := selectTokensInPlace(catalog, stored, actor, request, now, listedIDs...)
 	if err != nil {
 		return nil, update, err
 	}

@@ -68,7 +68,7 @@ func (s *Service) ImportTokens(ctx context.Context, actor wire.Token, request ad
 		err = s.protectCoveredKeys(ctx, version, tokens)
 	}
 	if errors.Is(err, api.ErrShardFull) {
-		err = adminapi.ErrRefused.WithDetail("the catalog is full: revoke expired or unused tokens")
+		err = adminapi.ErrRefused.WithDetail("the catalog is full: revoke expired or unused tokens, or raise a memory_limit below 1 GiB on all nodes")
 	}
 	return result, err
 }

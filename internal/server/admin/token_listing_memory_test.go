@@ -1,12 +1,10 @@
 package admin
 
 import (
-	"fmt"
 	"runtime"
 	"slices"
 	"testing"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -48,9 +46,7 @@ func TestListingOfAFullCatalogFitsASmallMemoryLimit(t *testing.T) {
 		t.Fatal(err)
 	}
 	runtime.ReadMemStats(&after)
-	var violation error
 	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > memoryLimit {
-		violation = fmt.Errorf("the listing of %d tokens allocated %d bytes", tokenCount, allocatedBytes)
+		t.Errorf("the listing of %d tokens allocated %d bytes", tokenCount, allocatedBytes)
 	}
-	knownbug.ExpectFailure(t, "bug-token-catalog-exceeds-memory-limit", violation)
 }

@@ -20,6 +20,13 @@ type tokenSelection struct {
 // selectTokens applies request to stored, the tokens of catalog. listedIDs are those that request.ListedRoles selects.
 func selectTokens(
 	catalog api.Catalog, stored []wire.Token, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp, listedIDs ...string,
+) (tokenSelection, error) {
+	return selectTokensInPlace(catalog, slices.Clone(stored), actor, request, now, listedIDs...)
+}
+
+// selectTokensInPlace is selectTokens without a second copy of the tokens. It moves the selected ones to the start of stored.
+func selectTokensInPlace(
+	catalog api.Catalog, stored []wire.Token, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp, listedIDs ...string,
 ) (selection tokenSelection, _ error) {
 	views := appendLocalViews(stored, actor)
 	lineageIDs, untracedIDs := findRevokedLineages(catalog, views, request.IDs)
@@ -29,7 +36,8 @@ func selectTokens(
 	if len(request.ListedRoles) > 0 && request.ReplacementSHA256 != "" {
 		isListed[GetTokenID(actor.Hash)] = true // A review would list what a copy of it creates concurrently.
 	}
-	for _, token := range stored {
+	var selectedIndexes []int
+	for index, token := range stored {
 		isInScope := actor.CoversToken(&token)
 		// The commit also deletes what a suspect token has created since this catalog.
 		isSuspect := matchesHolder(token) || len(isListed) > 0 && isListed[GetTokenID(token.Hash)]
@@ -43,7 +51,7 @@ func selectTokens(
 			return selection, publicapi.ErrForbidden.WithDetail("token %s is outside the prefix of your token", GetTokenID(token.Hash))
 		}
 		if isNamed || request.Expired && isInScope && isExpired(token, now) {
-			selection.tokens = append(selection.tokens, token)
+			selectedIndexes = append(selectedIndexes, index)
 		}
 		if isNamed && token.Roles&wire.RoleAdmin != 0 {
 			selection.revokedLineages = append(selection.revokedLineages, token.GetLineageID())
@@ -51,6 +59,10 @@ func selectTokens(
 				selection.sparedLineages = append(selection.sparedLineages, token.GetLineageID())
 			}
 		}
+	}
+	for position, index := range selectedIndexes {
+		stored[position], stored[index] = stored[index], stored[position]
+		selection.tokens = stored[: position+1 : position+1]
 	}
 	if len(request.IDs) > 0 && !request.KeepsCreated {
 		if err := checkFormerNames(stored, selection.tokens, actor); err != nil {

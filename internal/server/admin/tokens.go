@@ -194,17 +194,22 @@ func isExpired(token wire.Token, now wire.Timestamp) bool {
 func describeTokens(tokens []wire.Token) []adminapi.Token {
 	documents := make([]adminapi.Token, len(tokens))
 	for index, token := range tokens {
-		documents[index] = adminapi.Token{
-			ID: GetTokenID(token.Hash), Roles: config.FormatRoles(token.Roles), Prefix: token.Prefix, Holder: token.Holder,
-			Issuers: getIssuers(token), CreatedAt: convertTimestamp(token.CreatedAt), ExpiresAt: convertTimestamp(token.ExpiresAt),
-			RateLimit: token.RateLimit, Ancestors: token.Ancestors.GetIDs(), IsCreateOnly: token.IsCreateOnly, IsProvisional: token.IsProvisional,
-			LocalAncestors: token.LocalAncestors.GetIDs(),
-		}
-		if token.Prefix != "" {
-			documents[index].Prefixes = token.GetPrefixes()
-		}
+		documents[index] = describeToken(token)
 	}
 	return documents
+}
+
+func describeToken(token wire.Token) adminapi.Token {
+	document := adminapi.Token{
+		ID: GetTokenID(token.Hash), Roles: config.FormatRoles(token.Roles), Prefix: token.Prefix, Holder: token.Holder,
+		Issuers: getIssuers(token), CreatedAt: convertTimestamp(token.CreatedAt), ExpiresAt: convertTimestamp(token.ExpiresAt),
+		RateLimit: token.RateLimit, Ancestors: token.Ancestors.GetIDs(), IsCreateOnly: token.IsCreateOnly, IsProvisional: token.IsProvisional,
+		LocalAncestors: token.LocalAncestors.GetIDs(),
+	}
+	if token.Prefix != "" {
+		document.Prefixes = token.GetPrefixes()
+	}
+	return document
 }
 
 // ListTokens returns the tokens within the prefixes of actor, oldest first.
@@ -213,16 +218,17 @@ func (s *Service) ListTokens(ctx context.Context, actor wire.Token) (adminapi.To
 	if err != nil {
 		return adminapi.TokenList{}, err
 	}
-	var tokens []wire.Token
+	// A growing slice, or one of wire.Token, would take several times the memory.
+	documents := make([]adminapi.Token, 0, countTokens(catalog, actor))
 	for token := range catalog.Tokens {
 		if actor.CoversToken(&token) {
-			tokens = append(tokens, token)
+			documents = append(documents, describeToken(token))
 		}
 	}
-	slices.SortFunc(tokens, func(first, second wire.Token) int {
-		return cmp.Or(cmp.Compare(first.CreatedAt, second.CreatedAt), cmp.Compare(first.Holder, second.Holder))
+	slices.SortFunc(documents, func(first, second adminapi.Token) int {
+		return cmp.Or(first.CreatedAt.Compare(second.CreatedAt), cmp.Compare(first.Holder, second.Holder))
 	})
-	return adminapi.TokenList{Tokens: describeTokens(tokens)}, nil
+	return adminapi.TokenList{Tokens: documents}, nil
 }
 
 func checkHolder(holder string) error {
@@ -331,7 +337,7 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 			err = s.protectCoveredKeys(ctx, version, tokens)
 		}
 		if errors.Is(err, api.ErrShardFull) {
-			return adminapi.TokenList{}, adminapi.ErrRefused.WithDetail("the catalog is full: revoke expired or unused tokens")
+			return adminapi.TokenList{}, adminapi.ErrRefused.WithDetail("the catalog is full: revoke expired or unused tokens, or raise a memory_limit below 1 GiB on all nodes")
 		} else if err != nil {
 			return adminapi.TokenList{}, err
 		}

@@ -37,7 +37,21 @@ func (s *Service) GetTraffic(ctx context.Context, actor wire.Token) (adminapi.Tr
 	if err != nil {
 		return adminapi.Traffic{}, err
 	}
-	return summarizeTraffic(nodes, slices.Collect(catalog.Tokens)), nil
+	isReported := idSet{}
+	for _, node := range nodes {
+		if node.Report != nil {
+			for _, item := range node.Report.Tokens {
+				isReported[item.Name] = true
+			}
+		}
+	}
+	var tokens []wire.Token
+	for token := range catalog.Tokens {
+		if isReported[wire.GetTokenID(token.Hash)] {
+			tokens = append(tokens, token)
+		}
+	}
+	return summarizeTraffic(nodes, tokens), nil
 }
 
 func summarizeTraffic(nodes []api.NodeTraffic, catalogTokens []wire.Token) adminapi.Traffic {

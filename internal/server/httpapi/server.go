@@ -92,7 +92,7 @@ func startServer(config Config, wrapHandler func(listener.Handler) listener.Hand
 func (server *Server) bindListeners(lifetime context.Context, config Config, wrapHandler func(listener.Handler) listener.Handler) (err error) {
 	node := nodeaccess.New(lifetime, config.Backend, config.Genesis, config.AllowPlaintextTokens)
 	adminHandler := adminhandler.New(node, adminhandler.Config{
-		AuditLog: config.AuditLog, DataDirectory: config.DataDirectory, Registry: config.Registry, Logger: config.Logger,
+		AuditLog: config.AuditLog, DataDirectory: config.DataDirectory, Registry: config.Registry, Logger: config.Logger, MemoryLimit: config.MemoryLimit,
 	}, server.metrics)
 	publicHandler := publichandler.New(node, publichandler.Config{MemoryLimit: config.MemoryLimit, AuditRestore: adminHandler.AuditRestore}, server.metrics)
 	server.public, err = listener.Bind(lifetime, listener.Config{

@@ -58,7 +58,7 @@ func (handler *Handler) newContext() (context.Context, context.CancelFunc) {
 
 func addQuery[Result any](handler *Handler, path string, query func(context.Context, wire.Token) (Result, error)) {
 	handler.routes[path] = adminRoute{http.MethodGet, wire.RoleAdmin, handler.confirmAfter(func(_ *listener.Request, token wire.Token) listener.Response {
-		return nodeaccess.NewResultResponse(runQuery(handler, token, query))
+		return newMeasuredResponse(runQuery(handler, token, query))
 	})}
 }
 
@@ -127,7 +127,7 @@ func newActionRoute[Request any, Result fmt.Stringer](handler *Handler, name str
 			result, err = perform(admin.WithAuditEntry(ctx, entry), token, input)
 		}
 		entry = handler.finishAuditEntry(entry, result, err)
-		return nodeaccess.NewResultResponse(result, err)
+		return newMeasuredResponse(result, err)
 	}}
 }
 

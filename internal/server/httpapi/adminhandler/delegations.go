@@ -46,15 +46,7 @@ func (handler *Handler) serveDelegation(request *listener.Request, token wire.To
 	slot := handler.getDelegation(token).slot
 	select {
 	case slot <- struct{}{}:
-		hasResponse := false
-		defer func() {
-			if !hasResponse { // The listener recovers from a panic of serve.
-				<-slot
-			}
-		}()
-		response := serve(request, token)
-		response.OnSent, hasResponse = func() { <-slot }, true
-		return response
+		return serveAndRelease(request, token, func() { <-slot }, serve)
 	case <-request.Cancelled:
 	case <-time.After(delegationWaitTimeout):
 	}

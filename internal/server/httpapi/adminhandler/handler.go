@@ -47,6 +47,7 @@ type Handler struct {
 	stalls              stallMonitor
 	// delegations is indexed by wire.Token.GetDelegationID.
 	delegations *lru.Cache[string, *delegation]
+	memory      *requestMemory
 }
 
 type adminRoute struct {
@@ -68,6 +69,8 @@ type Config struct {
 	// Registry is served as /metrics.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
+	// MemoryLimit is that of the process, or zero for the default.
+	MemoryLimit int64
 }
 
 // New returns a Handler that reports metrics as the node's client requests.
@@ -75,7 +78,7 @@ func New(node *nodeaccess.Node, config Config, metrics *listener.RequestMetrics)
 	handler := &Handler{
 		node: node, registry: config.Registry, metrics: metrics, authorizer: nodeaccess.NewAuthorizer(node), logger: config.Logger,
 		service: &admin.Service{Backend: node.Backend, Genesis: *node.Genesis}, auditLog: config.AuditLog,
-		accessProof: accessProof{directory: config.DataDirectory},
+		accessProof: accessProof{directory: config.DataDirectory}, memory: newRequestMemory(config.MemoryLimit),
 	}
 	handler.layoutReaders, _ = lru.New[wire.Digest, time.Time](maxLayoutReaders) // It fails only for a size that is not positive.
 	handler.salvageSessions, _ = lru.New[wire.Digest, *salvageSession](maxLayoutReaders)
@@ -121,10 +124,11 @@ func (handler *Handler) ServeRequest(request *listener.Request) listener.Respons
 	if err != nil {
 		return nodeaccess.NewResultResponse(nil, err)
 	}
+	serve := handler.limitMemory(string(path), route.serve)
 	if token.Prefix != "" && (route.method == http.MethodPost || string(path) == adminapi.TokensPath) {
-		return handler.serveDelegation(request, token, route.serve)
+		return handler.serveDelegation(request, token, serve)
 	}
-	return route.serve(request, token)
+	return serve(request, token)
 }
 
 // confirmAfter withholds the response of serve unless the system shard then confirms the token. A confirmation
