@@ -15,4 +15,10 @@ An undo's own reading of the feed does the same. It trusts its machine's clock o
 **Open.** If the step is corrected before the follower starts, and the shard had no change within the step's length less 6 s before it, the feed equals that of a change at the earlier time. No reader can tell them apart.
 A node could, by refusing a time below one that it has already reported, but that needs a replicated clock in idle shards.
 
+| Option in the nodes, compared by reasoning | Verdict |
+|---|---|
+| Date a change no earlier than the write ID floor plus its retention | That floor is a replicated clock in idle shards, but steps only every 18 s, so a smaller step still backdates. A restore also raises it to the present, which would date changes 19 minutes ahead. |
+| Date a change no earlier than the highest time that the process has seen | A restart forgets that time, and a restart is when clocks usually step. |
+| Commit the time every 6 s | It closes the case, but triples the commits and syncs of an idle cluster, and keeps a corrected fast clock's time. |
+
 **Tests.** `TestBackwardStepDuringDowntimeBackdatesNoChange`. `TestCorrectedStepInAnIdleShardBackdatesNoChange` is the expected failure.

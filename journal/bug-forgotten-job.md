@@ -6,7 +6,18 @@ Partly open. [The design](jobs.md) predicted two cases, and an independent test 
 |---|---|---|
 | Another token's | Refused, because a token [sees the jobs that share its keys](jobs.md#the-jobs-of-other-tokens). | `TestRepetitionWithAnotherTokenKeepsLaterWrites` |
 | Replaced by another restore of all shards | Refused, because [the catalog keeps it](bug-replaced-restore-is-forgotten.md). | `TestRepetitionOfAnEarlierRestoreKeepsLaterWrites` |
+| In a retired predecessor | Refused, because [the token file carries it](bug-successor-forgets-job.md). | `TestSuccessorRefusesTheJobsOfItsPredecessor` |
+| In a lost predecessor, or in a cluster of format 7, which records none | Open | `TestRepetitionAfterADisasterKeepsLaterWrites`, an expected failure |
 | Expired after 72 hours, or displaced by 128 later jobs | Open | `TestRepetitionOfADisplacedJobKeepsLaterWrites`, an expected failure |
 
-**Why the last is open.** Such a command equals the first import of a new file in all that the cluster still knows. Telling them apart takes a record of every job for ever, in state that each member holds in memory.
-A filter of fixed size would refuse more and more new jobs as it fills, and refusing new jobs instead of displacing old ones would limit all publishers together to 128 in 72 hours. Neither was built.
+**Why those are open.** Such a command equals the first import of a new file in all that the cluster still knows, and that import must overwrite.
+To tell the two apart for any n earlier jobs, the cluster needs a number of bits that grows with n. So a bounded state either forgets a job or refuses a new one, and a shard's state must be bounded, because it moves every minute.
+A lost cluster takes its last jobs with it, whatever the backup has.
+
+| Option, compared by reasoning | Verdict |
+|---|---|
+| A filter of fixed size | It refuses more and more new jobs as it fills. |
+| Refuse new jobs instead of displacing old ones | It limits all publishers together to 128 in 72 hours. |
+| 8 bytes for each displaced job, in one shard each | It only moves the bound: 32 KiB in each of 256 shards last 26 days if 40,000 newsrooms import nightly. |
+| A key for each job, which the p-store holds without a bound | It would close expiry and displacement. Every key is a user's, so it needs a second key space that scans, the feed, backups and quotas know. That is the fix left to try. |
+| A record on the command's machine | `--checkpoint` is that for an unfinished job. A default one misses every new container. |

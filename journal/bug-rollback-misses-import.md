@@ -9,6 +9,7 @@ Fixed. It was found by an independent test of the operator's commands: `rollback
 | A killed import is continued after the rollback. | The command ignored every run that had started before its job. |
 | The import runs on a machine whose clock is behind. | It compared the clocks of two clients. |
 | 128 other publishers import. | The import's record was displaced, and the older job stayed. |
+| A part without a `job`, such as the previous release's, uses a run of a token with other prefixes. | The run lacked that part's prefixes. A swap of another token than the run's now marks every job. |
 | An undo reverts the import. | Its conditional writes belonged to no run. |
 
 **Fix.** A job's own record says what has happened since: each swap sets `LaterChanges` in the jobs that share its prefixes, and an undo or the restore of a prefix announces its ordinary writes in the same way.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 // The library repeats the start of a killed command with the ID of a machine whose clock is ahead.
@@ -169,4 +170,15 @@ func TestAgeOfARestoreCountsFromTheClusterTime(t *testing.T) {
 	defer proxy.Close()
 	c.requireRun(1, "lacks the state at "+clusterTime.Add(-time.Second).UTC().Format("2006-01-02T15:04:05"),
 		"backup", "restore", c.startUnchangingArchive(), "--time", "1s ago", "--overwrite", "--endpoints", proxy.URL)
+}
+
+func TestRepetitionAfterADisasterKeepsLaterWrites(t *testing.T) {
+	t.Parallel()
+	lost, successor := startBulkCluster(t, 1), startBulkCluster(t, 1)
+	input := lost.writeInput("input", "imported", "a/key")
+	lost.requireRun(0, "", "import", input)
+	lost.applyWrites(lost.client, "a/key=later")
+	lost.requireRun(0, "", "backup", "create", lost.getPath("backup"))
+	successor.requireRun(0, "Restored", "backup", "restore", lost.getPath("backup"))
+	knownbug.ExpectFailure(t, "bug-forgotten-job", successor.checkValueAfterSuccess("later", "import", input))
 }

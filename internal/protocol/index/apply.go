@@ -203,7 +203,7 @@ func (s *State) applySwap(swap *wire.Swap, command *wire.Command, effect *Effect
 			s.Metadata.Version++
 		}
 		s.Metadata.Version = max(s.Metadata.Version, swap.Version+1)
-		s.recordImportSwap(swap)
+		s.recordImportSwap(swap, command.Token)
 		for _, hash := range swap.ImportedKeys {
 			s.deleteKeyMarker(hash)
 		}

@@ -21,14 +21,15 @@ func TestJobKeepsTheChangesOfRunsThatHaveLeftNoRecord(t *testing.T) {
 		f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.ImportCommand{ID: run, Job: job, Scope: wire.NewPrefixList([]string{prefix})}, Token: token})
 		return run
 	}
-	disjoint, open, storing, finished := openRun(4, "job", "b/"), openRun(3, "job", "a/b/"), openRun(1, "", "a/"), openRun(2, "job", "")
+	// The swaps of importKey have the token 0.
+	disjoint, open, storing, finished := openRun(4, "job", "b/"), openRun(3, "job", "a/b/"), openRun(0, "", "a/"), openRun(2, "job", "")
 	f.sendAction(wire.StatusApplied, wire.ImportFinish, finished)
 	clone := f.state.imports.Clone()
 	f.importKey(wire.StatusApplied, storing, 0)
 	f.requireLaterChanges(finished, 0)
 	f.importKey(wire.StatusApplied, storing, 1)
 	later := openRun(5, "job", "a/")
-	f.changeRun(wire.StatusApplied, wire.ImportCommand{Action: wire.ImportRenew, ID: later, WritesKeys: true})
+	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.ImportCommand{Action: wire.ImportRenew, ID: later, WritesKeys: true}, Token: 5})
 	f.sendAction(wire.StatusApplied, wire.ImportAbort, storing)
 	for range 2 * maxFinishedImportCount {
 		f.sendAction(wire.StatusApplied, wire.ImportFinish, openRun(6, "", "c/"))
@@ -38,6 +39,8 @@ func TestJobKeepsTheChangesOfRunsThatHaveLeftNoRecord(t *testing.T) {
 	f.requireLaterChanges(open, wire.ImportCreatedKeys|wire.ImportWroteKeys)
 	f.requireLaterChanges(later, 0)
 	f.requireLaterChanges(disjoint, 0)
+	f.importKey(wire.StatusApplied, openRun(7, "", "c/"), 1)
+	f.requireLaterChanges(disjoint, wire.ImportCreatedKeys)
 	if run, _ := clone.FindRun(finished); run.LaterChanges != 0 {
 		t.Errorf("an earlier clone has %+v, expected no LaterChanges", run)
 	}

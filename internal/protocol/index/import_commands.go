@@ -40,7 +40,7 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		return newRunResult(s.imports.FindRunAtFence(command.ID, command.Fence))
 	case wire.ImportRenew:
 		if command.WritesKeys {
-			s.imports.RecordChanges(command.ID, wire.ImportWroteKeys)
+			s.imports.RecordChanges(command.ID, token, wire.ImportWroteKeys)
 		}
 		return checkStoredKeys(s.renewImport(command.ID))
 	case wire.ImportFinish:
@@ -160,13 +160,13 @@ func (s *State) checkImportSwap(swap *wire.Swap) wire.Status {
 }
 
 // recordImportSwap follows a swap with imported keys.
-func (s *State) recordImportSwap(swap *wire.Swap) {
+func (s *State) recordImportSwap(swap *wire.Swap, token wire.TokenTag) {
 	if s.addAttemptCounts(swap); swap.ImportRun == (wire.WriteID{}) {
 		s.imports.RecordRestore(s.Metadata.Version, swap.ImportCounts.CreatedCount+swap.ImportCounts.OverwrittenCount > 0)
 	} else {
 		s.imports.RenewRun(swap.ImportRun, swap.ImportCounts, s.Metadata.WriteIDTime)
 		s.imports.RecordOverlap(swap.ImportRun)
-		s.imports.RecordChanges(swap.ImportRun, swap.ImportCounts.GetChanges())
+		s.imports.RecordChanges(swap.ImportRun, token, swap.ImportCounts.GetChanges())
 	}
 }
 

@@ -245,14 +245,17 @@ func (t *ImportTable) AddFinishedRun(run wire.ImportRun) {
 	t.header.FinishedRuns = runs
 }
 
-// RecordChanges adds changes, which the open run id has made, to the LaterChanges of the runs that have ended or that started
+// RecordChanges adds changes, which token has made in the open run id, to the LaterChanges of the runs that have ended or that started
 // before it. RecordOverlap covers the others.
-func (t *ImportTable) RecordChanges(id wire.WriteID, changes wire.ImportChanges) {
+func (t *ImportTable) RecordChanges(id wire.WriteID, token wire.TokenTag, changes wire.ImportChanges) {
 	index := findRunIndex(t.header.OpenRuns, id)
 	if index < 0 {
 		return
 	}
-	source := &t.header.OpenRuns[index]
+	source := new(t.header.OpenRuns[index])
+	if token != source.Token {
+		source.Scope = "" // Only a token that sends a job adds its prefixes.
+	}
 	addChanges := func(shared []wire.ImportRun, count int) []wire.ImportRun {
 		var updated []wire.ImportRun
 		for position, run := range shared[:count] {
