@@ -16,6 +16,7 @@ Fixed for a planned move. It was found by an independent test of the operator's 
 The snapshot reads three shards, so that a token cannot inflate it with distinct jobs in each.
 
 **Cost.** `token import` commits two commands for each job. For 72 hours, an input that the predecessor has seen needs a new `--job`. The export is not final while one of the first three shards is unavailable.
+Both commands must be of this release: the previous one exports no jobs, and takes a file with them for damaged.
 
 **Open.** The jobs of a lost cluster are lost with it: see [forgotten jobs](bug-forgotten-job.md).
 

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
@@ -146,6 +148,27 @@ func TestAgeOfAnEndedJobIsNotContinued(t *testing.T) {
 			c.requireRun(0, "", "import", "abort", open.ID)
 		}
 	}
+}
+
+func TestAgeIsContinuedAfterManyDeletions(t *testing.T) {
+	t.Parallel()
+	c := startJobCluster(t)
+	restore := []string{"backup", "restore", c.startUnchangingArchive(), "--time", "1s ago", "--delete-extra-keys"}
+	c.killAtRequest(matchParameter("phase", "1"), false, restore...)
+	for round := 0; c.listOpenImports()[0].Refusal == ""; round++ {
+		var deletions errgroup.Group
+		deletions.SetLimit(64)
+		for index := range 1000 {
+			deletions.Go(func() error {
+				_, err := c.client.Delete(t.Context(), c.findKeyInShard(fmt.Sprintf("%d/%0900d", round, index), 1))
+				return err
+			})
+		}
+		if requireNoError(t, deletions.Wait()); round > 20 {
+			t.Fatal("the run has no refusal after 18 MB of deletions")
+		}
+	}
+	c.requireRun(0, "Restored", restore...)
 }
 
 // The proxy reports a cluster time that is an hour behind this machine's.

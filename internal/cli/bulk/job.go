@@ -12,6 +12,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -275,7 +276,8 @@ func (cluster Cluster) RecordJob(ctx context.Context, job Job) (JobRecord, error
 		if !listed.IsOwn {
 			return record, fmt.Errorf("another token has started the same command at %s: give an absolute time, or add --job with a new name", listed.job.FormatStart())
 		}
-		if listed.IsAborted() || listed.Refusal != "" {
+		// The record stores no key, so it needs no tombstones, and a large undo exceeds their limit itself.
+		if listed.IsAborted() || listed.Refusal != "" && !strings.HasSuffix(listed.Refusal, api.ErrImportOutdated.Error()) {
 			return record, fmt.Errorf(`"import abort" or a restore has ended the job of %s, from which the age would count: give an absolute time, or add --job with a new name`, listed.job.FormatStart())
 		}
 		run.ID, record.Job, record.IsResumed, record.IsComplete = listed.ID, listed.job, true, listed.isFinished
