@@ -25,4 +25,7 @@ is otherwise idle. Each read now has another key: with one key, a fast attacker'
   stops the attacker at 25 ms, has a margin of one member at 10 ms, and fails at 4 ms. Any moving block would trigger it on all shards, at six times the rotation traffic.
 - Not tried: another member for each read of an idle shard. A shard at the specified load needs its slots to share barriers.
 
+**On real processes,** `probing.yaml` passed on 256 nodes at `769ff14f`, seed 813. In 180 s its attacker blocked at most 8 members at once, of the 14 that it needs, and no read missed.
+That attacker changes its set only every 100 ms, which is the harness's minimum. The faster ones of the table, and the one that delays packets, have still only run in the simulator.
+
 **Test.** `TestFastProbingStaysBelowAMajorityForOneEpoch` in `internal/lab/probing` is an expected failure.

@@ -1,6 +1,7 @@
 # The full-scale runs
 
-**`4c344824` [passed `full-scale.yaml` in a valid run](#the-full-size-at-4c344824-passed).** That is one run. All earlier ones on 4,096 nodes failed or were invalid, and this file has them in order.
+**`781296d6` [missed no protected read with TLS, full write buffers and a power loss](#the-full-size-at-781296d6-no-miss-and-invalid), but that run is invalid.** `4c344824` [passed in a valid run](#the-full-size-at-4c344824-passed) without those three.
+All earlier runs on 4,096 nodes failed or were invalid, and this file has them in order.
 [first-release-figures.md](first-release-figures.md#scale) has the figures of the second attempt.
 
 ## First attempt: collapse before the attack
@@ -272,3 +273,44 @@ On one machine, 20 nodes ran the new scenario's options to their end. That machi
 
 1. Do full write buffers, TLS and a machine that rejoins after a power loss work on separate machines, and how much do the hosts take today? 256 nodes at the full size's density answer that, with a minute of each attack.
 2. Does `full-scale.yaml` pass with all three, and where does the time of its reads and writes go? Only 4,096 nodes can answer that.
+
+### The rehearsal
+
+252 nodes and 12.3 million keys on 12 machines, with 3 generators, seed 801, for 13 core-hours. The harness worked, and the machine rejoined after its power loss. No answer was wrong in 3.5 million operations.
+
+**It failed, with 707,885 of 2.8 million reads missed, because my scenario kept the sweep of a million keys.** That tripled the reads during the block. The generators' links then had round trips of a second, which is [the storm on a shared link](bug-clients-fill-shared-link.md).
+It ended with the sweep. In the generators' steps of 5 s that were on schedule, none of 1.1 million reads missed.
+
+### The full size, at `781296d6`: no miss, and invalid
+
+`full-scale.yaml`, seed 821, on 196 six-core machines, with 42 generators and 18 flood senders of five cores, and an MTU of 1,500. It used 579 core-hours. The hosts took about 3% of the median machine before the data was created, and 4.9% during the attack.
+**Five of the 42 generators lagged by 55 to 68 ms, and the limit is 50, so the run decides no gate that depends on timing.** Their reads are counted below all the same.
+
+| | `4c344824`, valid | `781296d6`, invalid | Gate |
+|---|---|---|---|
+| TLS; full write buffers; a power loss | None | All | |
+| Safety violations | 0 in 115.2 million operations | 0 in 115.2 million | 0 |
+| Clock error, within which the check orders no operations | Not reported | 492 ms | |
+| A1 | 0 of 60.6 million missed | **0 of 60.6 million** | 0 |
+| Reads of older and absent keys | 1 of 43.0 million | 73 of 43.0 million | |
+| Read: median; p99; warm p99.9 in the worst 5 s | 43.5; 210; 860 ms | 47.4; 251; 946 ms | |
+| A3, in requests of the worst 10 s | 2.79 | 2.84 | 4 |
+| The same in the worst second; in bytes; in CPU time | 8.9; 15.9; 5.7 | 7.4; 9.1; 4.3 | |
+| A4; median write | 0 of 2.8 million missed; 105 ms | 0 of 2.8 million; 112 ms | 1% |
+| A5; A7; A8 | 1.03; 2.0 s; 1.34 | 1.01; 1.5 s; 1.38 | 1.5; 10; 1.5 |
+| A6 at the busiest node | 179 KB/s | 263 KB/s, and 178 at the mean node | 300 |
+| Memory | 249.7 MiB | 252.6 MiB. The largest logged live heap was 151. | 256 |
+| A read under attack | 13.4 datagrams, 7.6 KB, 1,834 µs | 14.9 datagrams, 9.1 KB, 2,193 µs | |
+
+The two runs also differ in their hosts, so the table gives the cost of no single change.
+
+- **The load was complete.** No 25 s of the attack had under 149,800 reads/s. About 4.5 generators were paused on average. A quarter of the flooded nodes received at least 865 of the specified 915 requests a second.
+- **The 73 misses** were explicit errors for 5 keys of one shard, from before the cutoff, in the block's first 101 s. Each logged one had waited 1.5 s for a page. The attacker had blocked all copies of 1,010 keys, so this is probably [a blocked placement](bug-blocked-placement-never-moves.md), but I did not compare the keys.
+- **The power loss** stopped the 21 nodes of one machine for 15 s, four minutes into the block. Only 6 of them lost their unsynced writes, because the volume that can drop those holds no more. S5 and A2 were again not exercised.
+- **A6 holds for these writes,** which follow Zipf's law, and for a mean over 10 minutes. Uniform writes [flush more](maintenance-bytes.md#the-parts).
+- The buffers were full of keys that no page had yet, and the change feed started empty. Flushes ran from the first minute.
+
+**Clients gather at the nodes that have run longest.** A client leaves a node that fails, and has no reason to return. Five minutes after its restart, the killed machine had 292 client requests a second, and the median one 836.
+The run had 4,881 restarts, and the standard deviation over the machines rose from 121 to 198. From the attack's seventh minute on, some nodes reached [their forwarding budget](forwarding-budget.md), which refused up to 1.5 attempts for 1,000 reads.
+That probably also explains the earlier run's refusals after the flood. The budget moves those clients on, and no node had over 3.1 times the mean client requests. No read missed, so I changed nothing:
+a client that changed its node periodically would pay a handshake each time, and would more often meet a blocked node.

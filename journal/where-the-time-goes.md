@@ -9,6 +9,24 @@
 - The coordinator divides it among [the causes of its waits](slow-reads.md). Replies normally carry only waits of 50 ms or more, so a typical barrier counted as transit.
   In the harness they carry every wait from 1 ms on, which adds 22 bytes to most replies. Each wait is rounded down to milliseconds.
   Counters at the members were the alternative, but a relay merges requests, so they cannot be added up for one read.
+- A write is timed at its coordinator, its relay and its leader. The differences between their means are the transit, and the hedges after a silent relay.
+
+## The full size with TLS and full write buffers
+
+This is [the run of `781296d6`](full-scale.md#the-full-size-at-781296d6-no-miss-and-invalid), which is invalid by its generators' lag. Its size, rates and machines are those of [the next section](#the-full-size), which explains the limits.
+The pings of the median machine took about 5.5 ms during the block, and 8.5 during the flood.
+
+| Part | Time | Limit | Half; 90%; last | Where the time went | Why the last were last |
+|---|---|---|---|---|---|
+| **A read under attack** | Mean 63 ms | 6 to 7 ms on the idle network, and 21 to 25 at a round trip of 7 ms | Over the whole run: median 47.4 ms; slowest 1% from 251 ms | **Waiting.** Of 58 ms at the coordinator: the barrier 24.1, transit 13.2, silent peers 9.4, fetches 7.8, relay batches 1.8, its own queue 1.3, disks 0.1. All nodes together compute for 2.2 ms a read. | **A fault.** The 1.3% from 256 to 512 ms waited 201 of their 317 ms for a silent member or relay. |
+| **A write under attack** | Mean 135 ms at its coordinator | About 9 ms idle, and 29 loaded | Over the whole run: median 112 ms; slowest 1% from 489 ms; slowest 4,784 ms | **Waiting for the leader's next batch, 76 ms.** The commit took 12.6, the merge at the relay 4.4, holders and lookups 5.5, and the transit between relay and leader 12.5. The other 24 are the transit to the relay, and hedges. | **A fault.** 2.6% took over 512 ms at their coordinator, but 0.3% at their relay, and 0.02% at the leader. So most had probably waited 450 ms for a silent relay. |
+| The machines with nodes, during the attack | 600 s, fixed | | | At the median machine: nodes 30%, and about 22% outside them. Steal 5%, disk wait 1%, **idle 42%**. User time was 21%, and system time and interrupts 31%. | The worst lost 32% to its host. |
+| Creating the data, which only the harness does | 221 s | Not measured | 134; 166; 221 s | Computing 91%, steal 1%, idle 7% | Slower machines, with 7% of steal |
+| Starting 4,096 nodes | 22 s | About 10 s: the measured CPU time on six cores | 16; 17; 22 s | Computing 26%, kernel 38%, steal 7%, idle 29% | The last tenth lost 20% to their hosts. |
+| The final read | 15 s | About 7 s: the generators' measured CPU time | 15; 15; 15 s | At the generators: computing 18%, kernel 30%, steal 5%, waiting for answers 48% | No tail |
+
+A read takes 2.5 to 3 times the limit of the loaded network, and a write 4.7 times. Over half of a write's time is [the pacing of appends](write-cost.md), which saves each of 37 members a sync and two datagrams for every batch that it avoids.
+Appends are already 1.5 of a read's 14.9 datagrams, and writes may wait, so that trade stays.
 
 ## The full size
 
@@ -45,7 +63,7 @@ The coordinator's table in that report, in mean milliseconds:
 
 ## 256 nodes, after the changes for busy links
 
-`insider.yaml --duration 20s` ran alternately at `e1b54227` and `1003fd62` on an idle 32-core machine, each run with a new seed. All six were valid and passed, with no miss. The full size has not run with these changes.
+`insider.yaml --duration 20s` ran alternately at `e1b54227` and `1003fd62` on an idle 32-core machine, each run with a new seed. All six were valid and passed, with no miss.
 
 | | `e1b54227` | `1003fd62` |
 |---|---|---|

@@ -81,3 +81,15 @@ Each of these runs is invalid by its lag. At 256 nodes, a return raised the wors
 
 **A failed attempt at a valid run.** The late steps looked like garbage collections, so one variant of the generator collected only before each isolation. On seed 36, its lag was 245 ms, and **1,704 of 844,307 reads missed**, most of them silent.
 Whether its page faults or a return caused that was not traced. The variant was dropped. So no valid run has passed at 256 nodes yet.
+
+### With cores for the generator alone
+
+Both runs had 256 nodes on an idle 32-core machine, and clients without the removed rule.
+
+| Commit, seed | `--load-cores` | Generator lag | Missed reads elsewhere | Slowest write |
+|---|---|---|---|---|
+| `769ff14f`, 811 | 8 | 880 ms | **20,060 of 843,998.** The generator was the cause of 9,083, and most others were silent or unconnected. | 5.9 s |
+| `7b390eec`, 812 | 12 | 152 ms | 0 | 2.9 s |
+
+The generator used 4.5 cores on average, so its bursts need over twelve. One process is all three zones' clients, and the burst of a returning zone delays the others.
+A valid run probably needs a generator for each zone, which is not built. The first run's misses that its lag does not explain were not traced.
