@@ -24,12 +24,14 @@ New tables end where the copies start and end, so that no copy shares a block wi
 (`check-core-damaged-copy-has-no-placeholder`). Reads of one key run one at a time: Pebble takes over 10 s to report a damaged block of 1 MiB, and four retries
 occupied every reader (`check-core-damaged-large-value-blocks-reads`).
 
-A damaged index block, or a damaged block that may hold other records, still gives exit code 78. Such a disk may have lost a vote or a log entry.
-For the index of a table of copies that is not so, and `TestDamagedIndexOfATableOfCopiesLosesOnlyCopies` is an expected failure. A placeholder for the whole table was not built:
-it would destroy the intact blocks, which may be the last copies, and Pebble keeps the old index in memory.
+A damaged index loses nothing. The store finds the data blocks by their checksums, and writes their records into a new table in memory. If that has the same data blocks, its index replaces the damaged one.
+This needs twice the table's size in memory, and fails if a data block is damaged too. A placeholder for the whole table was not built: it would destroy the intact blocks, which may be the last copies.
+
+A damaged block that may hold other records still gives exit code 78. Such a disk may have lost a vote or a log entry.
+So does damage to the last kilobyte of a table, with its properties and its footer. For a table of copies that is needless, and `TestDamagedPropertiesOfATableOfCopiesLoseOnlyCopies` is an expected failure.
 
 **Cost.** The repair depends on Pebble's block format. The tests fail if an upgrade changes it. Each flush writes up to two more tables.
 
 **Tests.** `TestDamagedBlockLosesOnlyItsOwnCopies`, `TestUnreadableSectorLosesOnlyItsOwnCopies`, `TestEveryCopyOfATableCanBeReplaced`,
-`TestSlowReadOfOneKeyOccupiesOneReader`, `TestDamagedFilterLosesNoKey` and
+`TestSlowReadOfOneKeyOccupiesOneReader`, `TestDamagedFilterLosesNoKey`, `TestDamagedIndexLosesNoRecord` and
 `TestOneFlippedBitInARecordIsNotCorrected` in `internal/server/storage`.

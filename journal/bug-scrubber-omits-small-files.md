@@ -10,6 +10,8 @@ The same damage to the log or the manifest is detected.
 **Fix.** Each pass compares them with the checksums of their writes. If one differs, the writer syncs the log and writes all four again, with the steps of a stop and a start.
 Ending the node, as for the manifest, was not chosen: the process still has everything that these files hold, and two such nodes of three would exceed k.
 
+An independent test of this fix found a fifth file: Pebble's OPTIONS has no checksum, and its damage failed the start. Pebble only compares options in it that never change here, so it now reads it as empty.
+
 **Cost.** Each pass also reads both doublewrite files. A repair delays the writes by about ten syncs.
 
-**Test.** `TestScrubReplacesADamagedSmallFile`.
+**Tests.** `TestScrubReplacesADamagedSmallFile` and `TestDamagedOptionsFileDoesNotFailTheStart`.

@@ -15,7 +15,11 @@ const (
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 func computeBlockChecksum(content []byte) uint32 {
-	return bits.RotateLeft32(crc32.Checksum(content, castagnoliTable), -checksumRotation) + checksumOffset
+	return maskChecksum(crc32.Checksum(content, castagnoliTable))
+}
+
+func maskChecksum(checksum uint32) uint32 {
+	return bits.RotateLeft32(checksum, -checksumRotation) + checksumOffset
 }
 
 // hasValidChecksum takes a block with its trailer. Pebble's own comparison takes quadratic time after a mismatch.

@@ -102,7 +102,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 	memTableSize := min(max(s.cacheSize/4, minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
 		// Setting FS omits Pebble's disk health checker, which has a ticker for each open file.
-		FS:   guardedFileSystem{s.fileSystem, s.failure, &s.inventory, &s.reclaimer},
+		FS:   guardedFileSystem{emptyOptionsFileSystem{s.fileSystem}, s.failure, &s.inventory, &s.reclaimer},
 		Lock: s.lock,
 		// Value separation stays disabled: Pebble 2.1 misses a lost blob file at Open, and panics on a damaged one.
 		FormatMajorVersion: pebble.FormatValueSeparation,

@@ -5,9 +5,24 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const optionsPrefix = "OPTIONS-"
+
+// emptyOptionsFileSystem shows Pebble an empty OPTIONS file. That file has no checksum, and its damage would fail the start.
+// Pebble reads it only to compare options that never change here.
+type emptyOptionsFileSystem struct{ vfs.FS }
+
+func (f emptyOptionsFileSystem) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(f.PathBase(path), optionsPrefix) {
+		return vfs.NewMemFile(nil), nil
+	}
+	return f.FS.Open(path, options...)
+}
+
+func (f emptyOptionsFileSystem) Unwrap() vfs.FS { return f.FS }
 
 // listFileNumbers returns the ascending numbers of the database's files that start with prefix. pebble.Open reports any error.
 func (s *Store) listFileNumbers(prefix string) (numbers []uint64) {

@@ -29,7 +29,7 @@ func (s *Store) checkBatchesReadOnly(formatVersion int) (err error) {
 		}
 	}
 	options := s.newPebbleOptions()
-	options.ReadOnly, options.FS = true, s.fileSystem
+	options.ReadOnly, options.FS = true, emptyOptionsFileSystem{s.fileSystem}
 	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
 	if database, openErr := pebble.Open(s.getDatabasePath(), options); openErr == nil {
 		s.database = database

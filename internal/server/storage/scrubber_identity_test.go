@@ -39,3 +39,16 @@ func TestScrubReplacesADamagedSmallFile(t *testing.T) {
 		})
 	}
 }
+
+func TestDamagedOptionsFileDoesNotFailTheStart(t *testing.T) {
+	store := createPopulatedStore(t)
+	keyCount := len(scanAll(t, store))
+	requireNoError(t, store.Close())
+	damageFiles(t, store.directory, "pebble/OPTIONS-*", func(path string) error { return overwriteBytes(path, 20, []byte("\nx\n")) })
+	reopened, err := openAt(nil, store.directory, testOwner)
+	requireNoError(t, err)
+	if count := len(scanAll(t, reopened)); count != keyCount {
+		t.Errorf("the store has %d keys, expected %d", count, keyCount)
+	}
+	requireNoError(t, reopened.Close())
+}

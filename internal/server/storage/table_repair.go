@@ -70,9 +70,10 @@ func (s *Store) listTableFiles() (map[string]tableFile, error) {
 	return files, err
 }
 
-// checkTable verifies the checksum of every block of table, and repairs the data blocks that fail.
+// checkTable verifies the checksum of every block of table, and repairs the index and the data blocks that fail.
 func (s *Store) checkTable(table tableFile) (repairCount int, err error) {
-	file, err := s.fileSystem.Open(s.fileSystem.PathJoin(s.getDatabasePath(), table.name))
+	path := s.fileSystem.PathJoin(s.getDatabasePath(), table.name)
+	file, err := s.fileSystem.Open(path)
 	if err != nil {
 		return 0, err
 	}
@@ -85,7 +86,9 @@ func (s *Store) checkTable(table tableFile) (repairCount int, err error) {
 		return 0, nil
 	}
 	blocks, err := listDataBlocks(file, reader, table.keys)
-	if err != nil {
+	if pebble.IsCorruptionError(err) && s.repairIndex(reader, path) == nil {
+		return 1, nil
+	} else if err != nil {
 		return 0, err
 	}
 	var content []byte
@@ -195,15 +198,20 @@ func (s *Store) encodeBlock(format sstable.TableFormat, key pebble.InternalKey, 
 	if err := errors.Join(writer.Add(key, value, false), writer.Close()); err != nil {
 		return nil, err
 	}
-	reader, err := sstable.NewMemReader(table.Data(), s.databaseOptions.MakeReaderOptions())
+	layout, err := s.readLayout(table.Data())
+	if err != nil {
+		return nil, err
+	}
+	return table.Data()[:layout.Data[0].Length+block.TrailerLen], nil
+}
+
+func (s *Store) readLayout(table []byte) (*sstable.Layout, error) {
+	reader, err := sstable.NewMemReader(table, s.databaseOptions.MakeReaderOptions())
 	if err != nil {
 		return nil, err
 	}
 	layout, err := reader.Layout()
-	if err := errors.Join(err, reader.Close()); err != nil {
-		return nil, err
-	}
-	return table.Data()[:layout.Data[0].Length+block.TrailerLen], nil
+	return layout, errors.Join(err, reader.Close())
 }
 
 // buildMatchAllFilter returns a Bloom filter of size bytes that excludes no key, and its trailer. A filter consists of
@@ -233,10 +241,14 @@ func (s *Store) replaceBlocks(reader *sstable.Reader, table tableFile, run []dat
 			return err
 		}
 	}
-	file, err := s.fileSystem.OpenReadWrite(s.fileSystem.PathJoin(s.getDatabasePath(), table.name), vfs.WriteCategoryUnspecified)
+	return s.overwriteTable(s.fileSystem.PathJoin(s.getDatabasePath(), table.name), content, run[0].Offset)
+}
+
+func (s *Store) overwriteTable(path string, content []byte, offset uint64) error {
+	file, err := s.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(content, int64(run[0].Offset))
+	_, err = file.WriteAt(content, int64(offset))
 	return errors.Join(err, file.Sync(), file.Close())
 }
