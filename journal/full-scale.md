@@ -305,7 +305,7 @@ It ended with the sweep. In the generators' steps of 5 s that were on schedule, 
 The two runs also differ in their hosts, so the table gives the cost of no single change.
 
 - **The load was complete.** No 25 s of the attack had under 149,800 reads/s. About 4.5 generators were paused on average. A quarter of the flooded nodes received at least 865 of the specified 915 requests a second.
-- **The 73 misses** were explicit errors for 5 keys of one shard, from before the cutoff, in the block's first 101 s. Each logged one had waited 1.5 s for a page. The attacker had blocked all copies of 1,010 keys, so this is probably [a blocked placement](bug-blocked-placement-never-moves.md), but I did not compare the keys.
+- **The 73 misses** were explicit errors for 5 keys of one shard, from before the cutoff, in the block's first 101 s. Of that shard's 767 logged failures, 687 had waited longest for a page. The attacker had blocked all copies of 1,010 keys, so this is probably [a blocked placement](bug-blocked-placement-never-moves.md), but I did not compare the keys.
 - **The power loss** stopped the 21 nodes of one machine for 15 s, four minutes into the block. Only 6 of them lost their unsynced writes, because the volume that can drop those holds no more. S5 and A2 were again not exercised.
 - **A6 holds for these writes,** which follow Zipf's law, and for a mean over 10 minutes. Uniform writes [flush more](maintenance-bytes.md#the-parts).
 - The buffers were full of keys that no page had yet, and the change feed started empty. Flushes ran from the first minute.
