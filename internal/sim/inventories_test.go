@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
@@ -84,25 +83,20 @@ func TestRefillOfSmallValuesNeedsNoStream(t *testing.T) {
 	scenario := refillScenario{nodeCount: 24, shardCount: 1, keyCount: 3000}
 	f := newFixture(t, sim.Config{
 		Seed: 1, NodeCount: scenario.nodeCount, ShardCount: scenario.shardCount,
-		Settings:          wire.Settings{EpochDuration: time.Hour, RelocationPeriod: 1000 * time.Hour, IsRelocationPaused: true},
+		Settings:          wire.Settings{EpochDuration: time.Hour, RelocationPeriod: 1000 * time.Hour, IsRelocationPaused: true, Format: wire.SafetyFormat},
 		GetInitialRecords: func(genesis *wire.Genesis) map[wire.NodeID][]env.Mutation { return scenario.buildRecords(t, genesis) },
 	})
 	f.RunFor(5 * time.Second)
 	node := f.getNonMembers()[0]
 	listCopies := func() []string { return f.SaveDiskImage(node).ListKeys(sim.ObjectKeyPrefix) }
 	expectedCopies := listCopies()
-	streams := dropMessages(f, func(sent message, _ wire.Value) bool {
-		return (sent.to == node || sent.from == node) && env.GetFragmentCount(len(wire.EncodeMessage(sent.Envelope))) > env.MaxFragmentCount
+	dropMessages(f, func(sent message, body wire.Value) bool {
+		// A ping with one byte of padding is answered only after a stream has opened.
+		ping, isPing := body.(*wire.PingRequest)
+		needsStream := isPing && len(ping.Padding) == 1 || env.GetFragmentCount(len(wire.EncodeMessage(sent.Envelope))) > env.MaxFragmentCount
+		return (sent.to == node || sent.from == node) && needsStream
 	})
 	f.restartWithEmptyDisks(node)
 	f.RunFor(time.Minute)
-	var violation error
-	if count := len(listCopies()); count < len(expectedCopies) {
-		f.require(f.getReport(node).IsRefilling, "node %d lacks copies, and reports no refill", node)
-		violation = fmt.Errorf("node %d has %d of %d copies", node, count, len(expectedCopies))
-	}
-	knownbug.ExpectFailure(t, "bug-large-inventory-needs-tcp", violation)
-	f.removeRules(streams)
-	f.RunFor(20 * time.Second)
-	f.require(slices.Equal(listCopies(), expectedCopies), "node %d lacks copies although streams work again", node)
+	f.require(slices.Equal(listCopies(), expectedCopies), "node %d has %d of %d copies", node, len(listCopies()), len(expectedCopies))
 }

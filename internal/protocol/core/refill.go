@@ -41,7 +41,7 @@ func (n *Node) startRefill(genesis *wire.Genesis) error {
 		}
 	}
 	startedWithNewDisk := n.hasNewDisk
-	n.refiller.OnRefilled, n.refiller.NewFeedRefill = n.markRefilled, n.feed.NewRefill
+	n.refiller.OnRefilled, n.refiller.NewFeedRefill, n.refiller.CheckStreams = n.markRefilled, n.feed.NewRefill, n.CheckOwnStreams
 	n.verifier.StartVerification()
 	n.AddReporter(func(report *wire.NodeReport) {
 		report.HasNewDisk, report.RefillingShards = startedWithNewDisk, n.refiller.ListRefillingShards()

@@ -29,7 +29,11 @@ func newBatch(state *index.State, due *waiter, candidates []*waiter) *batch {
 		allRanges = append(allRanges, candidate.request.Ranges...)
 	}
 	selected := selectSharedRange(due.request.Ranges, allRanges)
-	pages, _ := state.GetPageRun(state.FindPage(selected.Start).Start, batchPageCount)
+	pageCount := batchPageCount
+	if due.request.NeedsDatagrams {
+		pageCount = 1
+	}
+	pages, _ := state.GetPageRun(state.FindPage(selected.Start).Start, pageCount)
 	pages = slices.DeleteFunc(pages, func(row wire.Page) bool { return selected.End != "" && row.Start >= selected.End })
 	view := state.GetView(selected.Start, len(pages), 0)
 	b, keys := &batch{shard: state.Shard, replies: map[wire.NodeID]*wire.InventoryReply{}}, wire.KeyRange{Start: view.Pages[0].Start, End: view.End}

@@ -39,6 +39,8 @@ type inventoryCall struct {
 	ranges    []wire.KeyRange
 	// responsiveMember, unless nil, has just answered, so its first request needs no ping.
 	responsiveMember *wire.NodeID
+	// needsDatagrams asks for a batch whose reply needs no stream.
+	needsDatagrams bool
 
 	race  rpc.Race
 	nonce uint64
@@ -77,6 +79,7 @@ func (c *inventoryCall) runRound(int) {
 	c.roundDuration = allowance + firstRepeatDelay<<min(c.requestCount, requestsPerMember-1)
 	c.requestCount++
 	request := &wire.InventoryRequest{Group: group, Nonce: c.nonce, Ranges: c.ranges[:min(len(c.ranges), maxRequestRanges)], WaitMillis: uint32(allowance.Milliseconds())}
+	request.NeedsDatagrams = c.needsDatagrams && c.endpoint.GetActiveFormat() >= wire.SafetyFormat
 	c.race.Poll(member, request, func(reply wire.Value) {
 		switch body := reply.(type) {
 		case *wire.InventoryReply:

@@ -127,7 +127,9 @@ func (q *waitQueue) startDueBatch() {
 		q.scheduleBatch(startAt)
 		return
 	}
-	candidates := slices.DeleteFunc(idle, func(other *waiter) bool { return other.request.Group != due.request.Group })
+	candidates := slices.DeleteFunc(idle, func(other *waiter) bool {
+		return other.request.Group != due.request.Group || other.request.NeedsDatagrams != due.request.NeedsDatagrams
+	})
 	q.hasBarrier, q.nextBatchAt = true, endpoint.Clock.Now()+minBatchInterval
 	q.server.store.PassBarrier(due.request.Group, tstore.Reader{From: endpoint.Self, NeedsAllKeys: true, Done: func(state *index.State, refusal *wire.Refusal) {
 		if refusal == nil {

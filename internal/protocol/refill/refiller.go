@@ -26,6 +26,8 @@ const (
 	// maxScrubbedCopyCount is the largest copy count at which a starting node checks the digest of each of its copies.
 	// That reads the whole index, so a larger cluster relies on copy sequences and on the disk's checksums.
 	maxScrubbedCopyCount = 7
+	// streamCheckInterval separates the calls of Refiller.CheckStreams.
+	streamCheckInterval = 30 * time.Second
 )
 
 // purpose says how a scan is reported. Each value includes the effects of the lower ones.
@@ -71,6 +73,8 @@ type Refiller struct {
 	OnRefilled func()
 	// NewFeedRefill returns the last step of each pass of a refill, which restores the copies of the change feed.
 	NewFeedRefill func(wire.ShardID) (runPass func(done func(isComplete bool)))
+	// CheckStreams is api.Operations.CheckOwnStreams.
+	CheckStreams func(done func(areBlocked bool, _ error))
 
 	endpoint  *rpc.Endpoint
 	directory *directory.Directory
@@ -84,6 +88,9 @@ type Refiller struct {
 	// earlyRanges were refilled before the shard's verification had finished. A rewrite that has a copy on the previous
 	// disk may have changed them since, and its copy sequences may be below the committed one, so they reveal nothing.
 	earlyRanges map[wire.ShardID][]wire.KeyRange
+
+	areStreamsBlocked bool
+	nextStreamCheckAt time.Duration
 }
 
 // NewRefiller returns a Refiller without scans.
@@ -256,8 +263,11 @@ func (r *Refiller) startFeedPass(s *scan) {
 func (r *Refiller) requestBatch(s *scan) {
 	isEarly := s.purpose == purposeRefill && !r.objects.IsVerificationFinished(s.shard)
 	s.isWaiting = true
-	call := &inventoryCall{endpoint: r.endpoint, directory: r.directory, shard: s.shard, ranges: s.pending, responsiveMember: s.lastMember}
+	call := &inventoryCall{endpoint: r.endpoint, directory: r.directory, shard: s.shard, ranges: s.pending, responsiveMember: s.lastMember, needsDatagrams: r.areStreamsBlocked}
 	call.start(getWaitAllowance(len(r.scans)), func(inventory *wire.InventoryReply, member wire.NodeID) {
+		if inventory == nil && s.purpose == purposeRefill || r.areStreamsBlocked {
+			r.checkStreamsIfDue()
+		}
 		if s.isWaiting, s.lastMember = false, nil; inventory == nil {
 			r.retryRanges(s, s.pending...)
 			s.pending = nil
@@ -271,6 +281,14 @@ func (r *Refiller) requestBatch(s *scan) {
 		}
 		r.advanceScan(s)
 	})
+}
+
+// checkStreamsIfDue finds out whether full batches are lost for their size. Batches of one page would slow every other refill.
+func (r *Refiller) checkStreamsIfDue() {
+	if now := r.endpoint.Clock.Now(); now >= r.nextStreamCheckAt {
+		r.nextStreamCheckAt = now + streamCheckInterval
+		r.CheckStreams(func(areBlocked bool, _ error) { r.areStreamsBlocked = areBlocked })
+	}
 }
 
 func (r *Refiller) restoreBatch(s *scan, inventory *wire.InventoryReply) {

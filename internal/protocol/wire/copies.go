@@ -108,6 +108,8 @@ type InventoryRequest struct {
 	Ranges []KeyRange
 	// WaitMillis is how long the member may wait for other nodes that need the same pages.
 	WaitMillis uint32
+	// NeedsDatagrams asks for one page, whose reply needs no stream.
+	NeedsDatagrams bool `format:"8"`
 }
 
 // InventoryReply has the references to the pages and values of Keys that list the asker.

@@ -1030,6 +1030,172 @@ func (z *InspectPageReply) Msgsize() (s int) {
 	return
 }
 
+// marshal5Fields omits any later fields
+func (z *InventoryRequest) marshal5Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
+	for za0001 := range z.Ranges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Ranges[za0001].Start)
+		o = msgp.AppendString(o, z.Ranges[za0001].End)
+	}
+	o = msgp.AppendUint32(o, z.WaitMillis)
+	o = msgp.AppendBool(o, z.NeedsDatagrams)
+	return
+}
+
+// marshal4Fields omits any later fields
+func (z *InventoryRequest) marshal4Fields(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
+	for za0001 := range z.Ranges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Ranges[za0001].Start)
+		o = msgp.AppendString(o, z.Ranges[za0001].End)
+	}
+	o = msgp.AppendUint32(o, z.WaitMillis)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *InventoryRequest) MarshalMsg(b []byte) ([]byte, error) {
+	switch {
+	case !isZero(z.NeedsDatagrams):
+		return z.marshal5Fields(b)
+	default:
+		return z.marshal4Fields(b)
+	}
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *InventoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	setZero(&z.NeedsDatagrams)
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Group.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ranges")
+			return
+		}
+		if cap(z.Ranges) >= int(zb0002) {
+			z.Ranges = (z.Ranges)[:zb0002]
+		} else {
+			z.Ranges = make([]KeyRange, zb0002)
+		}
+		for za0001 := range z.Ranges {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranges", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Ranges[za0001].Start, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ranges", za0001, "Start")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Ranges[za0001].End, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ranges", za0001, "End")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WaitMillis, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WaitMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NeedsDatagrams, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsDatagrams")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *InventoryRequest) Msgsize() (s int) {
+	s = 1 + z.Group.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Ranges {
+		s += 1 + msgp.StringPrefixSize + len(z.Ranges[za0001].Start) + msgp.StringPrefixSize + len(z.Ranges[za0001].End)
+	}
+	s += msgp.Uint32Size + msgp.BoolSize
+	return
+}
+
 // marshal10Fields omits any later fields
 func (z *Page) marshal10Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
