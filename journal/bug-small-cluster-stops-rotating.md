@@ -42,6 +42,9 @@ A restarted process has seen no probe, so it only checks that the state fits.
 Such a member acknowledges no entry, so the crash of another would have stopped writes that succeeded before. It therefore installs, if the state fits at all, once a request has waited 2.5 s without a commit.
 The first version installed at every wake notice. Reads of an idle group send those too, and the test found the second state in the first epoch.
 
+On real processes, one of three groups still did not rotate past a hung disk: that node led it, and appends a seal only after its own sync. No member of an idle group expected a commit, so none replaced it, in a cluster of any size.
+A leader whose seal has waited 5 s now sends a wake notice (`TestIdleGroupRotatesWhileItsLeaderHasAHungDisk`).
+
 **Cost.** Each such rotation is 5 s late. The member is inactive, so `ok-to-stop` refuses other nodes, and a second fault delays writes until it has installed the state.
 An older program would install at once, so this starts with format 8.
 

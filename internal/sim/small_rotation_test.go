@@ -199,6 +199,20 @@ func TestThreeNodesRotateWhileOneHasAHungDisk(t *testing.T) {
 	f.save(f.NewPut(0, inlineSize))
 }
 
+// No request follows the write, so only the leader knows that a commit is due.
+func TestIdleGroupRotatesWhileItsLeaderHasAHungDisk(t *testing.T) {
+	for _, nodeCount := range []int{3, 8} {
+		f := startSpanningFixture(t, nodeCount)
+		disk := f.GetMachine(f.getLeader()).Disk
+		disk.Conditions.SyncLatency = simenv.Latency{Min: time.Hour, Max: time.Hour}
+		write := f.saveVia(f.getLeader(), f.NewPut(0, inlineSize))
+		f.RunFor(10 * time.Second)
+		disk.IsOverloaded = true
+		f.require(f.checkRotation() == nil, "%d nodes did not rotate", nodeCount)
+		f.requireValue(f.getLeader(), 0, write)
+	}
+}
+
 func TestDrainRotatesWhileARemainingNonMemberIsDown(t *testing.T) {
 	f := startSpanningFixture(t, 4)
 	f.Crash(2)

@@ -166,6 +166,9 @@ func (g *group) runLeaderTick() {
 	g.generations.proposeIfDue()
 	g.zoneProber.probeOtherZones()
 	g.rotation.startIfDue()
+	if g.rotation.isSealBlocked() {
+		g.wakeGroup()
+	}
 	g.hooks.OnLeaderProgress(g.machine.state)
 }
 

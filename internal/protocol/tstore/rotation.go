@@ -20,6 +20,8 @@ const (
 	minRebalanceInterval = 5 * time.Second
 	// missingNodeTimeout is how long a group probes the one node that its successor lacks, unless that is a silent member.
 	missingNodeTimeout = 2 * missingTimeout
+	// sealTimeout is how long a seal waits for the leader's own sync, before the other members expect a commit.
+	sealTimeout = 5 * time.Second
 )
 
 // rotation lets a leader draw a successor, have it copy the state, and propose the seal.
@@ -45,6 +47,8 @@ type rotation struct {
 	// race is the probe or the pre-copy. It continues after this member's term, until another member leads.
 	race      *rpc.Race
 	isSealing bool
+	// sealDeadline is valid while isSealing is set.
+	sealDeadline time.Duration
 	// plan is the newest pre-copy of any leader. It may be resumed until planDeadline.
 	plan         wire.PrecopyNotice
 	planDeadline time.Duration
@@ -62,6 +66,11 @@ func (r *rotation) cancelAttempt() { r.race.Finish() }
 // isOverdue is false in a group that has not found enough nodes for a successor.
 func (r *rotation) isOverdue() bool {
 	return !*r.isFrozen && r.plan.Members != nil && r.schedule.hasOutlivedEpoch()
+}
+
+// isSealBlocked reports that this leader cannot append its seal, as on a hung disk. In an idle group, nobody else notices that.
+func (r *rotation) isSealBlocked() bool {
+	return r.isSealing && r.log.isSyncing() && r.endpoint.Clock.Now() >= r.sealDeadline
 }
 
 // hasCommittedInTerm reports that the state has every entry of the earlier terms, and so any earlier seal.
@@ -255,7 +264,7 @@ func (r *rotation) handlePrecopyNotice(notice *wire.PrecopyNotice) {
 // seals commit, only the first has an effect.
 func (r *rotation) proposeSeal() {
 	epoch, window := r.generations.getSuccessorEpoch(), wire.Epoch(r.config.WatermarkWindow)
-	r.isSealing = true
+	r.isSealing, r.sealDeadline = true, r.endpoint.Clock.Now()+sealTimeout
 	r.writeIDFloor.advanceFloor()
 	successor := &wire.Descriptor{
 		Group:   wire.GroupAddress{Shard: r.address.Shard, Epoch: epoch, ID: wire.GroupID(r.endpoint.Random.Uint64())},
