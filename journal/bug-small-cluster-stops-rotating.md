@@ -45,7 +45,7 @@ The first version installed at every wake notice. Reads of an idle group send th
 On real processes, one of three groups still did not rotate past a hung disk: that node led it, and appends a seal only after its own sync. No member of an idle group expected a commit, so none replaced it, in a cluster of any size.
 A leader whose seal has waited 5 s now sends a wake notice (`TestIdleGroupRotatesWhileItsLeaderHasAHungDisk`).
 
-**Cost.** Each such rotation is 5 s late. The member is inactive, so `ok-to-stop` refuses other nodes, and a second fault delays writes until it has installed the state.
+**Cost.** Each such rotation is 5 s late. The member is inactive, so `ok-to-stop` refuses other nodes, and a second fault delays writes until it has installed the state, which took about 7 s on real processes.
 An older program would install at once, so this starts with format 8.
 
 ## What remains
@@ -53,7 +53,7 @@ An older program would install at once, so this starts with format 8.
 | Case | Why |
 |---|---|
 | One of 2 nodes is down. | No majority runs, so nothing commits. |
-| The node that declines is the only one outside a critical zone. | Without the state it could confirm no delete, and deletes are what frees its space. |
+| The node that declines is outside a critical zone. | Without the state it could confirm no delete, and deletes are what frees its space. The first version excepted only the sole outside member. An independent test then killed the other of two, and deletes failed for 15 s: they committed, so nothing made the full member install (`TestFullOutsideMemberConfirmsDeletesAfterTheLossOfTheOther`). |
 
 ## The other waits of KB67
 

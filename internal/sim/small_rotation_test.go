@@ -184,6 +184,20 @@ func TestSmallClusterRotatesWhileItsOnlyOutsideNodeHasNoSpaceForASecondState(t *
 	knownbug.ExpectFailure(t, "bug-small-cluster-stops-rotating", violation)
 }
 
+func TestFullOutsideMemberConfirmsDeletesAfterTheLossOfTheOther(t *testing.T) {
+	f := startSpanningFixture(t, 5)
+	f.setSmallZone(3, 4)
+	f.save(f.NewPut(0, inlineSize))
+	f.setSpaceLevel(env.SpaceExhausted, []wire.NodeID{4})
+	f.SetLayoutFrozen(false)
+	f.RunFor(30 * time.Second)
+	f.freezeLayout()
+	f.Crash(3)
+	f.RunFor(5 * time.Second)
+	result, err := f.Attempt(0, f.NewDelete(0))
+	f.require(result.Outcome == api.OutcomeSaved, "the delete returned %+v and error %v", result, err)
+}
+
 // A storage.Store reports IsOverloaded once a sync has been pending for its stallTimeout.
 func TestThreeNodesRotateWhileOneHasAHungDisk(t *testing.T) {
 	f := startSpanningFixture(t, 3)

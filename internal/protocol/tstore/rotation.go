@@ -195,10 +195,9 @@ func (r *rotation) completeSuccessor(probed []wire.Member) (members []wire.Membe
 }
 
 // canPostponeInstall reports that the running member may have no state in the successor, until its disk accepts one. An older
-// program would install it at once, and no write is confirmed without a member outside each critical zone.
+// program would install it at once, and a member outside a critical zone may be needed to confirm writes although they commit.
 func (r *rotation) canPostponeInstall(member int) bool {
-	_, isOnlyOutsideMember := r.zones.findExclusiveZone(func(other int) bool { return other != member })
-	return r.descriptor.GetFormat() >= wire.SafetyFormat && !isOnlyOutsideMember
+	return r.descriptor.GetFormat() >= wire.SafetyFormat && !r.zones.isOutsideCriticalZone(member)
 }
 
 // precopyState has plan.Members copy the state, and then proposes the seal.
