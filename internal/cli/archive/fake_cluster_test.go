@@ -251,8 +251,8 @@ func newTestArchive(t *testing.T) *testArchive {
 
 func (a *testArchive) startFollowing() {
 	ctx, cancel := context.WithCancel(context.Background())
-	result := make(chan error)
-	go func() { result <- Follow(ctx, a.fakeCluster, testSharding, a.directory, a.options) }()
+	result, options := make(chan error), a.options
+	go func() { result <- Follow(ctx, a.fakeCluster, testSharding, a.directory, options) }()
 	a.stopFollower = func() {
 		cancel()
 		requireNoError(a.t, <-result)

@@ -80,8 +80,8 @@ func (a *faultyArchive) GetNewestWriteTime(_ context.Context, shard int) (time.T
 
 func (a *faultyArchive) startFollowing() {
 	ctx, cancel := context.WithCancel(context.Background())
-	result := make(chan error)
-	go func() { result <- Follow(ctx, a, testSharding, a.directory, a.options) }()
+	result, options := make(chan error), a.options
+	go func() { result <- Follow(ctx, a, testSharding, a.directory, options) }()
 	a.stopFollower = func() {
 		cancel()
 		requireNoError(a.t, <-result)
