@@ -11,7 +11,10 @@ It took overdue reads for an overload once round trips showed 1 ms of queueing, 
 Concurrent reads of one key count once, so in a confirmed congestion, with 20 ms of queueing, one blocked key no longer affects other shards.
 In [an overload of the cluster](bug-overload-collapse.md) they all count.
 
-**Open.** In such a congestion, those reads still fill their shard's admission window, and three or more distinct blocked keys can still fill the read limit.
-A read of a blocked key looks like a slow one until it is overdue, and by then 20 reads a second have filled the window. The window is also what bounds the reads of one hot key, so it cannot count them once too.
+In such a congestion, those reads still filled their shard's admission window. That window also bounds the reads of one hot key, so it cannot count them once.
+It now ignores the repeated reads only when it decides on a key that has no read in progress. So it can hold twice as many reads if one key is hot. This applies from 16 nodes on.
+The first version took a key for new once its first read had ended. That admitted more reads of a hot key, and one of 40 slow nodes then signaled an overload.
 
-**Tests.** `TestReadsOfABlockedKeyLeaveReadSlotsOnBusyNodes` and `TestReadsOfABlockedKeyLeaveReadSlotsOnCongestedNodes`. `TestReadsOfABlockedKeyLeaveTheirShardsWindowOnCongestedNodes` is expected to fail.
+**Open.** Three or more distinct blocked keys can still fill the read limit. A read of a blocked key looks like a slow one until it is overdue.
+
+**Tests.** `TestReadsOfABlockedKeyLeaveReadSlotsOnBusyNodes`, `TestReadsOfABlockedKeyLeaveReadSlotsOnCongestedNodes` and `TestReadsOfABlockedKeyLeaveTheirShardsWindowOnCongestedNodes`. `TestReadsOfSeveralBlockedKeysLeaveReadSlotsOnCongestedNodes` is expected to fail.

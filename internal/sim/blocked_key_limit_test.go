@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
@@ -41,6 +42,24 @@ func TestReadsOfABlockedKeyLeaveTheirShardsWindowOnCongestedNodes(t *testing.T) 
 				}
 			})
 		})
+	}
+	f.RunFor(2 * time.Second)
+	if violation != nil {
+		t.Error(violation)
+	}
+}
+
+func TestReadsOfSeveralBlockedKeysLeaveReadSlotsOnCongestedNodes(t *testing.T) {
+	const keyCount = 8
+	f, via := startFixtureWithBlockedKey(t, 40*time.Millisecond)
+	f.putKeys(keyCount, objectSize)
+	var violation error
+	for index := range history.KeyIndex(20 * keyCount) {
+		f.startGet(via, index%keyCount)
+		f.RunFor(50 * time.Millisecond)
+		if slotCount := f.GetNode(via).CountFreeReadSlots(); slotCount <= 0 {
+			violation = fmt.Errorf("the listener has %d free slots for the reads of other keys", slotCount)
+		}
 	}
 	f.RunFor(2 * time.Second)
 	knownbug.ExpectFailure(t, "bug-blocked-key-fills-read-limit", violation)

@@ -58,7 +58,8 @@ type admission struct {
 type window struct {
 	successes      hedging.Rate
 	successLatency hedging.Latency
-	runningCount   int
+	// repeatCount is the part of runningCount whose keys another read had in progress.
+	runningCount, repeatCount int
 	// epoch is that of the shard at the last admission. reducedUntil applies to it.
 	epoch        wire.Epoch
 	reducedUntil time.Duration
@@ -72,6 +73,7 @@ type slot struct {
 	epoch      wire.Epoch
 	// objectWaitTime is the time spent in lookups and puts. Blocked holders prolong it without any overload of the shard.
 	objectWaitTime time.Duration
+	isRepeat       bool
 }
 
 func newAdmission(endpoint *rpc.Endpoint, shardCount int, getEpoch func(wire.ShardID) wire.Epoch, class requestClass) *admission {
@@ -80,6 +82,11 @@ func newAdmission(endpoint *rpc.Endpoint, shardCount int, getEpoch func(wire.Sha
 }
 
 func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool) {
+	return a.tryAcquireKeySlot(shard, false)
+}
+
+// tryAcquireKeySlot with isNewKey ignores the repeated reads of other keys. Those of a blocked key would otherwise fill the window.
+func (a *admission) tryAcquireKeySlot(shard wire.ShardID, isNewKey bool) (_ slot, isAdmitted bool) {
 	now, w := a.endpoint.Clock.Now(), &a.windows[shard]
 	if epoch := a.getEpoch(shard); epoch != w.epoch {
 		w.epoch, w.reducedUntil = epoch, 0
@@ -88,7 +95,11 @@ func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool)
 	if isImpaired {
 		a.endpoint.Counters.ImpairedRefusals++
 	}
-	if isImpaired || a.isWindowFull(w, now) {
+	runningCount := w.runningCount
+	if isNewKey {
+		runningCount -= w.repeatCount
+	}
+	if isImpaired || a.isWindowFull(w, runningCount, now) {
 		a.endpoint.Counters.CongestionRefusals++
 		return slot{}, false
 	}
@@ -97,19 +108,24 @@ func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool)
 	return slot{admission: a, window: w, admittedAt: now, epoch: w.epoch}, true
 }
 
-func (a *admission) isWindowFull(w *window, now time.Duration) bool {
+func (a *admission) isWindowFull(w *window, runningCount int, now time.Duration) bool {
 	target := a.getTargetLatency(a.endpoint.RoundTrip.GetBase())
 	completedCount := int(w.successes.Add(now, 0) * target.Seconds())
 	// The minimum windows of many nodes together keep a leader overloaded, and CheckCongestion ignores a few slow peers.
 	// See journal/bug-overload-collapse.md.
 	if now < w.reducedUntil && a.endpoint.GetRosterSize() >= minSheddingNodeCount {
-		return w.runningCount >= 1+completedCount/2
+		return runningCount >= 1+completedCount/2
 	}
-	return w.runningCount >= a.minWindowSize+completedCount &&
+	return runningCount >= a.minWindowSize+completedCount &&
 		(a.isWrite && w.successLatency.GetMean() > target || a.endpoint.CheckCongestion())
 }
 
-func (s slot) releaseSlot(isSuccess bool) {
+func (s *slot) markRepeat() {
+	s.isRepeat = true
+	s.window.repeatCount++
+}
+
+func (s *slot) releaseSlot(isSuccess bool) {
 	now, w := s.admission.endpoint.Clock.Now(), s.window
 	if isSuccess {
 		w.successes.Add(now, 1)
@@ -117,6 +133,9 @@ func (s slot) releaseSlot(isSuccess bool) {
 	}
 	if limit := s.admission.overloadLatency; limit > 0 && s.epoch == w.epoch && now-s.admittedAt-s.objectWaitTime >= limit {
 		w.reducedUntil = now + reductionDuration
+	}
+	if s.isRepeat {
+		w.repeatCount--
 	}
 	w.runningCount--
 	s.admission.runningCount--

@@ -51,7 +51,7 @@ func (r *read) lookUpKey(isAdmitted bool) {
 	c := r.coordinator
 	r.operation.Trace.ChargeRemainder(wire.WaitQueue)
 	if isAdmitted {
-		if r.slot, isAdmitted = c.reads.tryAcquireSlot(r.operation.Shard); !isAdmitted {
+		if r.slot, isAdmitted = c.reads.tryAcquireKeySlot(r.operation.Shard, !c.readLimit.hasReadOf(r.request.Key)); !isAdmitted {
 			c.overload.recordRefusals(1)
 		}
 	}
@@ -59,7 +59,11 @@ func (r *read) lookUpKey(isAdmitted bool) {
 		r.finish(api.ReadResult{}, api.ErrOverloaded)
 		return
 	}
-	r.isCounted = c.hasReadLimit() && c.readLimit.startRead(r.request.Key, c.overload.isClusterOverloaded())
+	if c.hasReadLimit() {
+		if r.isCounted = c.readLimit.startRead(r.request.Key, c.overload.isClusterOverloaded()); !r.isCounted {
+			r.slot.markRepeat()
+		}
+	}
 	c.readServer.SendClientRead(r.operation, r.getLookup(), r.finishLookup)
 }
 

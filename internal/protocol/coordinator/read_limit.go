@@ -23,18 +23,21 @@ type readLimit struct {
 	// runningCount is the number of reads that count, and pendingKeys has their keys.
 	runningCount int
 	pendingKeys  map[string]bool
+	// repeatCounts has the number of the other reads in progress, by key.
+	repeatCounts map[string]int
 	answers      hedging.Rate
 	limitedUntil time.Duration
 }
 
 func newReadLimit(checkCongestion func() bool) *readLimit {
-	return &readLimit{checkCongestion: checkCongestion, pendingKeys: map[string]bool{}, answers: hedging.Rate{Window: readClass.localLatency}}
+	return &readLimit{checkCongestion: checkCongestion, pendingKeys: map[string]bool{}, repeatCounts: map[string]int{}, answers: hedging.Rate{Window: readClass.localLatency}}
 }
 
 // startRead returns the argument of finishRead. Concurrent reads of one key count once, so that a key whose copies are
 // blocked takes one slot. In an overloaded cluster all count, because one hot key may be the cause.
 func (l *readLimit) startRead(key string, isClusterOverloaded bool) (isCounted bool) {
 	if l.pendingKeys[key] && !isClusterOverloaded {
+		l.repeatCounts[key]++
 		return false
 	}
 	l.pendingKeys[key] = true
@@ -42,10 +45,16 @@ func (l *readLimit) startRead(key string, isClusterOverloaded bool) (isCounted b
 	return true
 }
 
+func (l *readLimit) hasReadOf(key string) bool { return l.pendingKeys[key] || l.repeatCounts[key] > 0 }
+
 func (l *readLimit) finishRead(key string, isCounted, isAnswered bool, now time.Duration) {
 	if isCounted {
 		delete(l.pendingKeys, key)
 		l.runningCount--
+	} else if count := l.repeatCounts[key]; count > 1 {
+		l.repeatCounts[key] = count - 1
+	} else {
+		delete(l.repeatCounts, key)
 	}
 	if isAnswered {
 		l.answers.Add(now, 1)
