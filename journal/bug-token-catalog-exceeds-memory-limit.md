@@ -23,6 +23,7 @@ Three nodes got as many tokens as they accepted, a listing, 8 concurrent listing
 | `memory_limit` | Tokens | Highest peak, MiB |
 |---|---|---|
 | 256 MiB | 93,000 | 247 |
+| 256 MiB, five such rounds without the concurrent listings | 93,000, 68,000, 50,000, 37,000 and 51,000 | 247 |
 | 128 MiB, without the concurrent listings | 46,000 | 121, 130 and 123 |
 
 | Option | Result |
@@ -31,7 +32,8 @@ Three nodes got as many tokens as they accepted, a listing, 8 concurrent listing
 | Release the budget before the response is sent, and close the oldest large response beyond a second budget | 3 of 8 concurrent listings on loopback lost their connection. |
 | Wait for a slow client | A stolen token could then delay its own revocation. So a request that keeps another waiting may transfer for only 3 s. |
 
-**Cost.** A limit of 128 MiB holds about 40,000 tokens, and the full 41 MiB needs up to 1 GiB. A listing or revocation decodes the catalog twice more. One that waits for 10 s gets 503.
+**Cost.** A limit of 128 MiB holds about 40,000 tokens, and the full 41 MiB needs up to 1 GiB. The tombstones of one revocation are dropped together, so the fourth round above kept 211,000 of them, and fit under 40,000 tokens.
+A listing or revocation decodes the catalog twice more. One that waits for 10 s gets 503.
 
 **Still open.** At 128 MiB, the revocation of a whole full catalog has no margin: one run of three exceeded the limit by 2 MiB, while Pebble held the entry and the catalog's records at once.
 A node with less memory than the creating one is not protected.
