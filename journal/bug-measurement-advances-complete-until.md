@@ -10,5 +10,16 @@
 
 **Cost.** `complete_until` is earlier by half a round trip between nodes, and by up to 1 s if a clock is that far behind. While a consumer is catching up, it is 1 s earlier than before.
 
-**Tests.** `TestCompleteUntilOmitsTheErrorOfAMeasurement`. `TestIdleFeedIsCompleteUntilTheRequest` had required the exact time of the request, and now allows for the measurement's error.
+## Two further errors
+
+A test of that fix found them, and the previous release has both.
+
+| Script | Cause | Fix | Cost |
+|---|---|---|---|
+| `complete_until_follows_clock_rate` | A clock that NTP slews by 500 ppm gains up to 90 ms between two measurements. | The bound falls by 0.1% of the measurement's age. | Up to 0.2 s more |
+| `unmeasured_leader_advances_complete_until` | If neither the coordinator nor the leader has the cluster time, a change's time can be 2 minutes ahead. A consumer with a backlog got that as `complete_until`. | Such a time ends in 999 ms, and the reader then subtracts 2 minutes. | That time is up to 1 s later. |
+
+Subtracting 2 minutes from every change would show that lag for each busy consumer. Dating such a change by the lower bound could hide it from an undo. A field for the mark would work only from format 8 on.
+
+**Tests.** `TestCompleteUntilOmitsTheErrorOfAMeasurement`, `TestCompleteUntilOmitsTheLeadOfAnUnmeasuredWriter` and `TestEarliestTimestampAllowsForDrift`. `TestIdleFeedIsCompleteUntilTheRequest` had required the exact time of the request, and now allows for the measurement's error.
 A node cannot tell a correct clock from one that is ahead by less than half a round trip.

@@ -6,6 +6,8 @@ Fixed. Found by an independent test with wrong clocks: of 4 nodes, one was down,
 
 **Fix.** Only a measured time ends a retention. A batch that is written without one has no date, and counts from the first measurement of the process that holds it.
 
+Such a batch still stores the unverified time, with a mark. A reader of this fix noticed that after a rollback, the previous release would have taken a time of zero as expired (`TestUnmeasuredNodeStoresNoBatchThatIsDueAfterARollback`).
+
 **Cost.** Such values stay longer, by the time until that measurement, and by one more retention after a restart.
 
 **Test.** `TestOneWrongClockDeletesNoValueOfTheFeed`.

@@ -133,6 +133,58 @@ func TestCompleteUntilOmitsTheErrorOfAMeasurement(t *testing.T) {
 	}
 }
 
+// startUnmeasuredLeader returns 5 nodes, of which one is down and two have a clock that is offset. One of those leads,
+// without the cluster time. The other result is a node with a correct clock.
+func startUnmeasuredLeader(t *testing.T, offset time.Duration) (_ *fixture, correct wire.NodeID) {
+	config := newFeedConfig()
+	config.NodeCount, config.Tuning.GroupSize = 5, 5
+	f := startFixture(t, config)
+	followers, wrong := f.getFollowers(), f.getLeader()
+	f.Crash(followers[1])
+	f.GetMachine(wrong).ClockOffset, f.GetMachine(followers[2]).ClockOffset = offset, offset
+	f.Restart(wrong)
+	f.rotate(1)
+	for rotationCount := 0; f.getLeader() != wrong; rotationCount++ {
+		f.require(rotationCount < 50, "node %d led none of %d groups", wrong, rotationCount)
+		f.rotate(1)
+	}
+	return f, followers[0]
+}
+
+func TestCompleteUntilOmitsTheLeadOfAnUnmeasuredWriter(t *testing.T) {
+	f, correct := startUnmeasuredLeader(t, 100*time.Second)
+	consumer := f.NewConsumer()
+	for isCaughtUp := false; !isCaughtUp; {
+		var err error
+		isCaughtUp, err = consumer.Read(correct)
+		f.require(err == nil, "the read returned %v", err)
+	}
+	f.putKeys(10, 4<<10)
+	consumer.MaxSize = 8 << 10
+	isCaughtUp, err := consumer.Read(correct)
+	completeUntil, now := consumer.GetCursor(dataShard).CompleteUntil, wire.NewTimestamp(f.GetWallTime())
+	f.require(err == nil && !isCaughtUp && completeUntil < now, "at %d, the read returned %t and %v, and is complete until %d", now, isCaughtUp, err, completeUntil)
+}
+
+// The previous release takes the time of each batch as measured.
+func TestUnmeasuredNodeStoresNoBatchThatIsDueAfterARollback(t *testing.T) {
+	f, _ := startUnmeasuredLeader(t, 2*time.Second)
+	startedAt, leader := wire.NewTimestamp(f.GetWallTime()), f.getLeader()
+	for range 2 {
+		f.save(f.NewPut(0, objectSize))
+	}
+	f.RunFor(5 * time.Second)
+	f.syncDisks([]wire.NodeID{leader})
+	image := f.SaveDiskImage(leader)
+	keys := image.ListKeys("retained/")
+	f.require(len(keys) > 0, "the leader has no batch")
+	for _, key := range keys {
+		var batch wire.RetainedValues
+		record, _ := image.Get(key)
+		f.require(wire.DecodeDiskRecord(record, &batch) == nil && batch.SupersededAt >= startedAt, "a batch has the time %d, before %d", batch.SupersededAt, startedAt)
+	}
+}
+
 func TestLostDiskLeavesNoSupersededValueBehind(t *testing.T) {
 	const retention = time.Minute
 	for name, loseDisks := range map[string]func(*fixture){

@@ -252,8 +252,8 @@ func TestIdleFeedIsCompleteUntilTheRequest(t *testing.T) {
 	f.requireMirror(consumer)
 	changedAt, completeUntil := consumer.ListChanges(0)[0].Time, consumer.GetCursor(dataShard).CompleteUntil
 	f.require(changedAt >= writtenAt && changedAt < writtenAt.Add(100*time.Millisecond), "the change has the time %d, and was written at %d", changedAt, writtenAt)
-	// The measurement of the time allows for half a round trip of at most 2 ms, and for rounded timestamps.
-	f.require(completeUntil <= requestedAt && completeUntil >= requestedAt.Add(-4*time.Millisecond), "the feed is complete until %d, and was requested at %d", completeUntil, requestedAt)
+	// The measurement of the time allows for half a round trip of at most 2 ms, for rounded timestamps, and for a drift of 0.1%.
+	f.require(completeUntil <= requestedAt && completeUntil >= requestedAt.Add(-4*time.Millisecond-f.Now()/1000), "the feed is complete until %d, and was requested at %d", completeUntil, requestedAt)
 }
 
 // A tenth of the nodes are blocked from the fifth second on, the leader among them, while the groups rotate.

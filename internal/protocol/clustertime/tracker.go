@@ -21,6 +21,10 @@ const (
 	maxClockError = 500 * time.Millisecond
 	// maxApproximateError is the largest error of a time that HasApproximateTime accepts.
 	maxApproximateError = 2 * time.Minute
+	// A monotonic clock gains at most 1/maxDriftDivisor on the others. NTP slews it by up to half of that.
+	maxDriftDivisor = 1000
+	// unmeasuredMillisecond marks a result of GetChangeTime within its second, so that no format has to change.
+	unmeasuredMillisecond = 999
 )
 
 // Tracker is one process's estimate of the cluster time.
@@ -36,8 +40,9 @@ type Tracker struct {
 	isMeasured bool
 	// origin is the result of the last measurement, and leastOrigin the least result of any.
 	origin, leastOrigin wire.Timestamp
-	// earliestOrigin is the lower bound of the last measurement, including the error of its round trips.
+	// earliestOrigin is the lower bound of the last measurement, including the error of its round trips. measuredAt is its monotonic time.
 	earliestOrigin wire.Timestamp
+	measuredAt     time.Duration
 	// steppedBackAt is the monotonic time of the first measurement, or of the last one that found a backward step.
 	steppedBackAt time.Duration
 	// confirmedOrigin is the last result of a conclusive sample.
@@ -123,11 +128,23 @@ func (t *Tracker) GetRecordedTime() wire.Timestamp {
 // It returns zero while HasClusterTime is false.
 func (t *Tracker) GetEarliestTimestamp() wire.Timestamp {
 	now, _ := t.GetClusterTime()
-	return min(now, t.earliestOrigin.Add(t.clock.Now()))
+	maxDrift := (t.clock.Now() - t.measuredAt) / maxDriftDivisor
+	return min(now, t.earliestOrigin.Add(t.clock.Now()-maxDrift))
 }
 
-// SubtractClockError returns the earliest time of a correct clock at which GetClusterTime of another node can have returned timestamp.
+// GetChangeTime is GetRecordedTime for the change feed. Without a measurement, it rounds up to unmeasuredMillisecond.
+func (t *Tracker) GetChangeTime() wire.Timestamp {
+	if now, isMeasured := t.GetClusterTime(); isMeasured {
+		return now
+	}
+	return t.GetRecordedTime()/1000*1000 + unmeasuredMillisecond
+}
+
+// SubtractClockError returns the earliest time of a correct clock at which GetChangeTime of another node can have returned timestamp.
 func SubtractClockError(timestamp wire.Timestamp) wire.Timestamp {
+	if timestamp%1000 == unmeasuredMillisecond {
+		timestamp = timestamp.Add(-maxApproximateError - time.Second)
+	}
 	return timestamp.Add(-maxClockError - (maxSpread+MaxRoundTrip)/2)
 }
 
@@ -183,7 +200,7 @@ func (t *Tracker) setOrigin(origin wire.Timestamp, s *sample) {
 	}
 	t.isMeasured, t.origin, t.leastOrigin = true, origin, min(origin, cmp.Or(t.leastOrigin, origin))
 	lowers, uppers := sortBounds(s.readings)
-	t.earliestOrigin = lowers[len(lowers)-s.quorum]
+	t.earliestOrigin, t.measuredAt = lowers[len(lowers)-s.quorum], t.clock.Now()
 	t.alignSlots(lowers, uppers)
 	clockError := t.GetClockError()
 	isSkewed := clockError.Abs() > wire.MaxClockSkew

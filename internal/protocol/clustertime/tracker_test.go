@@ -89,3 +89,21 @@ func TestSlotsFollowTheMedianClockBeyondTheErrorOfItsReading(t *testing.T) {
 		}
 	}
 }
+
+// agingClock adds elapsed to both clocks of a stoppedCluster.
+type agingClock struct {
+	*stoppedCluster
+	elapsed time.Duration
+}
+
+func (c agingClock) Now() time.Duration     { return c.stoppedCluster.Now() + c.elapsed }
+func (c agingClock) GetWallTime() time.Time { return c.stoppedCluster.GetWallTime().Add(c.elapsed) }
+
+func TestEarliestTimestampAllowsForDrift(t *testing.T) {
+	const elapsed, gain = 3 * time.Minute, 90 * time.Millisecond
+	tracker, cluster := startTracker(0, 0, 0)
+	tracker.clock = agingClock{cluster, elapsed + gain}
+	if earliest, now := tracker.GetEarliestTimestamp(), testTime.Add(elapsed); earliest > now || earliest < now.Add(-2*gain) {
+		t.Errorf("GetEarliestTimestamp() = %d at %d, on a clock that has gained %v", earliest, now, gain)
+	}
+}

@@ -64,7 +64,7 @@ func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Comm
 		command.Nonce = c.DrawNonce()
 	}
 	if command.Token != 0 {
-		command.ProposedAt = c.endpoint.GetRecordedTime()
+		command.ProposedAt = c.endpoint.GetChangeTime()
 	}
 	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Breaker: c.getProposalBreaker(shard), Deadline: deadline}
 	race.OnTimeout = func() { done(wire.Result{}, api.ErrUnavailable) }

@@ -111,7 +111,10 @@ func (q *retentionQueue) writeBatch() {
 		return
 	}
 	batch := &wire.RetainedValues{Values: q.filling}
-	batch.SupersededAt, _ = q.store.endpoint.GetClusterTime()
+	// The previous release would take a batch without a time as due. So an empty last value marks a time that is not measured.
+	if batch.SupersededAt = q.store.endpoint.GetUnverifiedTimestamp(); !q.store.endpoint.HasClusterTime() { //nolint:forbidigo // readHead discards it.
+		batch.Values = append(batch.Values, wire.ShardReference{})
+	}
 	q.filling = nil
 	q.bounds.End++
 	q.writeWithBounds(env.Mutation{Key: q.getKey(q.bounds.End - 1), Value: wire.EncodeDiskRecord(batch)})
@@ -205,6 +208,9 @@ func (q *retentionQueue) readHead(isSynced bool) {
 		if q.head = new(wire.RetainedValues); wire.DecodeDiskRecord(data, q.head) != nil {
 			// An unreadable batch counts as empty, and is due at once.
 			q.head = new(wire.RetainedValues)
+		}
+		if last := len(q.head.Values) - 1; last >= 0 && q.head.Values[last] == (wire.ShardReference{}) {
+			q.head.SupersededAt, q.head.Values = 0, q.head.Values[:last]
 		}
 		q.releaseBatches()
 	})
