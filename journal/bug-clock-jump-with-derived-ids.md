@@ -17,6 +17,9 @@ From format 8 on, the state covers the times of all clients' IDs with a few rang
 The leader first waits 19 minutes from the backward step. The first version did not, and saved a write 5 s after the clocks were corrected.
 An independent test, `backward_step_repeats_write`, then stepped all clocks back for a minute into a gap. That looks the same, so the shard evicted its current results, and a copy of a PUT without an ID undid a later write.
 
+A write of a correct clock during the jump postpones the floor's catch-up, so the shard fills with results of the future instead (`future_results_fill_shard`, from the same test).
+After the same wait, a correction therefore also evicts the results that are over 3 hours ahead, if they take a quarter of the limit. `TestResultsOfAClockJumpLeaveTheShard` shows that.
+
 | Other option | Verdict |
 |---|---|
 | Keep the results of the future, since they are valid | Built first, and it passed in the simulator. On real nodes those results filled the shard, so writes got `shard-full` instead of 410. |

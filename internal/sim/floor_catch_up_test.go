@@ -126,6 +126,25 @@ func TestWritesResumeAfterAClockJumpThatFilledAShard(t *testing.T) {
 	f.require(err == nil, "after the retention, a write without an ID returned %v", err)
 }
 
+// A write of a correct clock keeps the floor from following the jump.
+func TestResultsOfAClockJumpLeaveTheShard(t *testing.T) {
+	const jump = 24 * time.Hour
+	f := startJumpedFixture(t, jump)
+	f.stepEveryClock(jump, false)
+	f.RunFor(6 * time.Second)
+	f.saveVia(0, f.NewPut(0, inlineSize))
+	f.RunFor(time.Minute)
+	f.stepEveryClock(-jump, false)
+	f.RunFor(15 * time.Minute)
+	write := f.saveVia(0, f.NewPut(1, inlineSize))
+	f.require(f.getStatus().ResultCount > 30_000, "only %d results remain before the end of their retention", f.getStatus().ResultCount)
+	f.RunFor(5 * time.Minute)
+	f.require(f.getStatus().ResultCount <= 2, "%d results remain, expected at most 2", f.getStatus().ResultCount)
+	f.requireResolution(0, write, api.OutcomeSaved)
+	_, err := f.sendWithoutID(0)
+	f.require(err == nil, "a write without an ID returned %v", err)
+}
+
 // The clocks step back into an hour in which the shard had no write.
 func TestBriefBackwardStepEvictsNoResult(t *testing.T) {
 	const step = 90 * time.Minute

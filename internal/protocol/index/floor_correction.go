@@ -15,11 +15,13 @@ const (
 	// Ranges that are closer than minTimeRangeGap merge, and so do the oldest two beyond maxTimeRangeCount.
 	minTimeRangeGap   = time.Hour
 	maxTimeRangeCount = 8
+	// A correction that cannot lower the floor evicts only the results that are at least minFutureResultLead ahead.
+	minFutureResultLead = 3 * time.Hour
 	// timeRangeStep limits the copies of the ranges to one for each second of ID time.
 	timeRangeStep = wire.Timestamp(time.Second / time.Millisecond)
 )
 
-// timeRanges is sorted and immutable.
+// timeRanges is immutable. Only addRange needs it to be sorted.
 type timeRanges []wire.TimeRange
 
 // findRange returns the range that contains timestamp.
@@ -131,9 +133,18 @@ func (s *State) mayPrecedeCorrection(write *wire.Write) bool {
 	return m.CorrectionEpoch != 0 && (m.WriteIDTime == m.CorrectedIDTime || value != nil && value.Epoch <= m.CorrectionEpoch)
 }
 
+func (s *State) mayCorrect() bool {
+	return len(s.usedIDTimes) > 0 && s.Metadata.CorrectionEpoch != s.Epoch && !s.IsRestoring()
+}
+
+// HasFutureResults reports that a correction to now would free a quarter of resultLimit.
+func (s *State) HasFutureResults(now wire.Timestamp, resultLimit int) bool {
+	return s.mayCorrect() && s.results.FindNewestID(resultLimit/4, now.Add(minFutureResultLead)) != wire.WriteID{}
+}
+
 // GetCorrectedFloor returns the write ID floor after a correction to now. It is the present floor if no correction is possible.
 func (s *State) GetCorrectedFloor(now wire.Timestamp) wire.Timestamp {
-	if len(s.usedIDTimes) == 0 || s.Metadata.CorrectionEpoch == s.Epoch || s.IsRestoring() {
+	if !s.mayCorrect() {
 		return s.Metadata.WriteIDTime
 	}
 	used, _ := s.usedIDTimes.findRange(now)
@@ -144,6 +155,7 @@ func (s *State) GetCorrectedFloor(now wire.Timestamp) wire.Timestamp {
 func (s *State) correctWriteIDFloor(now wire.Timestamp) {
 	m, floor := &s.Metadata, s.GetCorrectedFloor(now)
 	if floor == m.WriteIDTime {
+		s.evictFutureResults(now.Add(minFutureResultLead))
 		return
 	}
 	s.results.EvictRecords(s.results.GetNewestID().GetTimestamp() + 1)
@@ -151,6 +163,32 @@ func (s *State) correctWriteIDFloor(now wire.Timestamp) {
 	m.WriteIDTime, m.CorrectedIDTime, m.CorrectionEpoch = floor, floor, s.Epoch
 	m.CancelledIDTime, m.KeyMarkerTime, m.StrictDerivedIDTime = 0, 0, m.DerivedIDTime
 	s.imports.rewindTime(floor)
+}
+
+// evictFutureResults evicts the results from start on, which wrong clocks have dated although the floor has not followed them.
+func (s *State) evictFutureResults(start wire.Timestamp) {
+	if !s.mayCorrect() {
+		return
+	}
+	var kept []wire.WriteRecord
+	s.results.AscendRecords(wire.WriteID{}, func(result wire.WriteRecord) bool {
+		if result.ID.GetTimestamp() < start {
+			kept = append(kept, result)
+		}
+		return result.ID.GetTimestamp() < start
+	})
+	s.results = newResultTable(s.results.quota, s.results.lateQuota)
+	for run := range slices.Chunk(kept, maxPieceItemCount) {
+		s.results.LoadRecords(run)
+	}
+	expired := slices.DeleteFunc(slices.Clone(s.expiredIDTimes), func(earlier wire.TimeRange) bool { return earlier.End <= s.Metadata.WriteIDTime })
+	for _, used := range s.usedIDTimes {
+		// A late result has a later time than its ID.
+		if used.Start = max(used.Start, start.Add(-DefaultResultRetention)); used.Start < used.End {
+			expired = append(expired, used)
+		}
+	}
+	s.expiredIDTimes, s.Metadata.CorrectionEpoch, s.Metadata.StrictDerivedIDTime = expired, s.Epoch, s.Metadata.DerivedIDTime
 }
 
 // rewindTime keeps the age of each run, although now precedes the table's time.

@@ -30,7 +30,7 @@ func jumpAndCorrectFloor(t *testing.T, state *State, now wire.Timestamp) {
 // The floors and the IDs have arbitrary times, and the shard is often full. A final answer may only turn into an expiry.
 func TestCorrectionsChangeNoFinalAnswer(t *testing.T) {
 	savedAfterCorrectionCount := 0
-	for seed := range uint64(300) {
+	for seed := range uint64(450) {
 		random, state := rand.New(rand.NewPCG(seed, 1)), newCorrectionTestState()
 		drawTime := func() wire.Timestamp {
 			return correctionTestStart.Add(time.Duration(random.IntN(12))*3*time.Hour + time.Duration(random.IntN(30))*time.Minute)
@@ -46,7 +46,9 @@ func TestCorrectionsChangeNoFinalAnswer(t *testing.T) {
 			switch random.IntN(12) {
 			case 0, 1:
 				state.Epoch++
-				applyCommand(state, &wire.Command{Body: &wire.WriteIDFloor{WriteIDTime: drawTime(), IsCorrection: random.IntN(2) == 0}})
+				// A floor that stays low leaves results in the future.
+				update := &wire.WriteIDFloor{WriteIDTime: drawTime(), IsCorrection: seed%3 == 0 || random.IntN(2) == 0}
+				applyCommand(state, &wire.Command{Body: update})
 				state, _ = LoadState(state.Clone().GetSnapshot())
 				continue
 			case 2, 3:
@@ -58,7 +60,10 @@ func TestCorrectionsChangeNoFinalAnswer(t *testing.T) {
 				result = applyCommand(state, command)
 			}
 			earlier, hasAnswer := answers[index]
-			if hasAnswer && result.Status != wire.StatusIDExpired && (result.Status != earlier.Status || result.Version != earlier.Version) {
+			// A full shard may refuse to resolve an ID that it has cancelled without a result.
+			_, isCancel := command.Body.(*wire.Cancel)
+			isRefused := isCancel && result.Status == wire.StatusFull && earlier.Status == wire.StatusCancelled
+			if hasAnswer && !isRefused && result.Status != wire.StatusIDExpired && (result.Status != earlier.Status || result.Version != earlier.Version) {
 				t.Fatalf("seed %d, step %d: ID %d has the result %+v after %+v", seed, step, index, result, earlier)
 			}
 			if !hasAnswer && result.Status != wire.StatusFull && result.Status != wire.StatusOutdated {

@@ -81,13 +81,16 @@ func (f *writeIDFloor) advanceFloor() {
 	f.proposals.queueProposal(&wire.Command{Body: update}, nil)
 }
 
-// needsCorrection reports that the floor is far ahead of present, and that a correction would admit the IDs of about that
-// time. A wrong backward step looks like the end of a forward one, so the results that it evicts must have had their retention.
+// needsCorrection reports that the floor or many results are far ahead of present, and that a correction would admit the IDs
+// of about that time. A wrong backward step looks like the end of a forward one, so the results must have had their retention.
 func (f *writeIDFloor) needsCorrection(present wire.Timestamp) bool {
 	state := f.machine.state
+	if !f.endpoint.HasAdvancedFor(index.DefaultResultRetention) || state.HasGenesisFloor(f.createdAt.Add(-f.config.ResultRetention)) {
+		return false
+	}
 	floor := state.GetCorrectedFloor(present)
-	return floor.Add(minCorrection) < state.Metadata.WriteIDTime && floor.Add(-2*wire.MaxWriteIDLead) < present &&
-		f.endpoint.HasAdvancedFor(index.DefaultResultRetention) && !state.HasGenesisFloor(f.createdAt.Add(-f.config.ResultRetention))
+	return floor.Add(minCorrection) < state.Metadata.WriteIDTime && floor.Add(-2*wire.MaxWriteIDLead) < present ||
+		state.HasFutureResults(present, f.proposals.computeResultLimit())
 }
 
 // getCatchUpFloor returns how far the write ID floor may advance at once. A correction of the floor is costly, so it follows a
