@@ -21,5 +21,8 @@ A test of that fix found them, and the previous release has both.
 
 Subtracting 2 minutes from every change would show that lag for each busy consumer. Dating such a change by the lower bound could hide it from an undo. A field for the mark would work only from format 8 on.
 
+**Open.** A faster slew still moves `complete_until` ahead until the next measurement: by 4.2 s in that test, at chrony's greatest rate. An allowance for that rate would show every consumer a lag of up to 15 s.
+A bound from the clocks in each barrier's replies would need none, and was not built. `TestEarliestTimestampAllowsForAFastSlew` is the expected failure.
+
 **Tests.** `TestCompleteUntilOmitsTheErrorOfAMeasurement`, `TestCompleteUntilOmitsTheLeadOfAnUnmeasuredWriter` and `TestEarliestTimestampAllowsForDrift`. `TestIdleFeedIsCompleteUntilTheRequest` had required the exact time of the request, and now allows for the measurement's error.
 A node cannot tell a correct clock from one that is ahead by less than half a round trip.

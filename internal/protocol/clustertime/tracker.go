@@ -21,7 +21,7 @@ const (
 	maxClockError = 500 * time.Millisecond
 	// maxApproximateError is the largest error of a time that HasApproximateTime accepts.
 	maxApproximateError = 2 * time.Minute
-	// A monotonic clock gains at most 1/maxDriftDivisor on the others. NTP slews it by up to half of that.
+	// GetEarliestTimestamp allows a monotonic clock to gain 1/maxDriftDivisor on the others, twice the greatest slew of ntpd.
 	maxDriftDivisor = 1000
 	// unmeasuredMillisecond marks a result of GetChangeTime within its second, so that no format has to change.
 	unmeasuredMillisecond = 999

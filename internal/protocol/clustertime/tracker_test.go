@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -106,4 +107,16 @@ func TestEarliestTimestampAllowsForDrift(t *testing.T) {
 	if earliest, now := tracker.GetEarliestTimestamp(), testTime.Add(elapsed); earliest > now || earliest < now.Add(-2*gain) {
 		t.Errorf("GetEarliestTimestamp() = %d at %d, on a clock that has gained %v", earliest, now, gain)
 	}
+}
+
+// By default, chrony corrects a large offset at up to a twelfth of the clock's rate.
+func TestEarliestTimestampAllowsForAFastSlew(t *testing.T) {
+	const elapsed = time.Minute
+	tracker, cluster := startTracker(0, 0, 0)
+	tracker.clock = agingClock{cluster, elapsed + elapsed/12}
+	var violation error
+	if tracker.GetEarliestTimestamp() > testTime.Add(elapsed) {
+		violation = errors.New("GetEarliestTimestamp is in the future")
+	}
+	knownbug.ExpectFailure(t, "bug-measurement-advances-complete-until", violation)
 }
