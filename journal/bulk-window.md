@@ -28,7 +28,7 @@ Two more amplifiers showed:
 
 ## The rule
 
-Every message of a write or of maintenance from 512 bytes on passes a window in `rpc`. After each window the node pings two near peers. The ping passes the same queue as the data, so the first reply opens the next window.
+Every message of a write or of maintenance from 512 bytes on passes a window in `rpc`. After each window the node pings two distinct peers, near ones if it can. The ping passes the same queue as the data, so the first reply opens the next window.
 That needs no estimate of the link's rate, no new message and no format, so it works beside nodes of the previous release.
 
 - A window has 64 datagrams. It doubles while pings wait for under 10 ms and a backlog remains, and halves otherwise.

@@ -12,8 +12,6 @@ const (
 	minBulkWindowSize, maxBulkWindowSize = 64, 16384
 	// A ping that waits for over MaxBulkQueueDelay halves the window, and a faster one may double it.
 	MaxBulkQueueDelay = 10 * time.Millisecond
-	// The first reply to two pings rarely waits for a blocked or paused peer.
-	bulkPingCount = 2
 	// A window that lasts for bulkWindowLifetime cannot have built a queue, so it is renewed without a ping.
 	bulkWindowLifetime = 200 * time.Millisecond
 	// At a standing delay of bulkPauseScale, the pause between two windows equals that delay.
@@ -76,8 +74,8 @@ func (w *bulkWindow) chargeDatagrams(count int) {
 	race := &Race{Class: wire.ClassBackground, Delay: e.RoundTrip.Excess.GetTimeout(), Deadline: e.Clock.Now() + pingTimeout}
 	race.OnTimeout = func() { w.openAfter(0, minBulkWindowSize) }
 	race.RunRound = func(int) {
-		for range bulkPingCount {
-			peer, sentAt := e.drawPeer(func(peer wire.NodeID) bool { return e.RoundTrip.IsNear(peer) && !e.IsSuspected(peer) }), e.Clock.Now()
+		sentAt := e.Clock.Now()
+		for _, peer := range w.drawPingedPeers() {
 			race.Poll(peer, &wire.PingRequest{}, func(wire.Value) {
 				race.Finish()
 				w.recordRoundTrip(peer, e.Clock.Now()-sentAt)
@@ -85,6 +83,21 @@ func (w *bulkWindow) chargeDatagrams(count int) {
 		}
 	}
 	e.StartRace(race)
+}
+
+// drawPingedPeers returns two peers, so that the first reply rarely waits for a blocked or slow one. They are distinct if
+// possible, and only then near.
+func (w *bulkWindow) drawPingedPeers() [2]wire.NodeID {
+	e := w.endpoint
+	drawPeerExcept := func(excluded wire.NodeID) wire.NodeID {
+		isUsable := func(peer wire.NodeID) bool { return peer != excluded && !e.IsSuspected(peer) }
+		if peer := e.drawPeer(func(peer wire.NodeID) bool { return e.RoundTrip.IsNear(peer) && isUsable(peer) }); isUsable(peer) {
+			return peer
+		}
+		return e.drawPeer(isUsable)
+	}
+	first := drawPeerExcept(e.Self)
+	return [2]wire.NodeID{first, drawPeerExcept(first)}
 }
 
 func (w *bulkWindow) recordRoundTrip(peer wire.NodeID, roundTrip time.Duration) {

@@ -181,3 +181,19 @@ func TestBulkQueueIsBoundedWhileNoPeerAnswers(t *testing.T) {
 		t.Errorf("%d bytes are queued after maxBulkWait", n.client.maintenanceQueue.byteCount)
 	}
 }
+
+func TestBulkWindowDoesNotWaitForTheOnlyNearPeer(t *testing.T) {
+	const messageCount = 120
+	n := newSiteNetwork(t, 4, 2, 2)
+	n.runWithRequests(5 * time.Second)
+	n.GetMachine(2).ExtraLatency = 150 * time.Millisecond
+	n.GetMachine(0).Submit(func() {
+		for range messageCount {
+			n.client.Notify(1, wire.ClassWrite, newBulkMessage())
+		}
+	})
+	// Six windows are needed, and a ping of the near peer takes 300 ms.
+	if n.RunFor(500 * time.Millisecond); n.client.writeQueue.hasBacklog() {
+		t.Errorf("%d bytes are queued after 500 ms, expected none", n.client.writeQueue.byteCount)
+	}
+}
