@@ -60,7 +60,8 @@ func (w *bulkWindow) getPause() time.Duration {
 	if !w.isDeferrable {
 		return 0
 	}
-	delay := float64(max(0, w.endpoint.RoundTrip.commonDelay.roundTrip-w.endpoint.getUnavoidableExcess()))
+	_, commonDelay := w.endpoint.getAvoidableDelays()
+	delay := float64(max(0, commonDelay))
 	return time.Duration(min(delay*delay/float64(bulkPauseScale), float64(maxBulkPause)))
 }
 
@@ -105,7 +106,7 @@ func (w *bulkWindow) recordRoundTrip(peer wire.NodeID, roundTrip time.Duration) 
 	if peer != e.Self {
 		e.observeRoundTrip(peer, roundTrip)
 	}
-	delay := max(0, roundTrip-e.RoundTrip.GetDistance(peer)-e.getUnavoidableExcess())
+	delay := max(0, roundTrip-e.RoundTrip.GetDistance(peer)-e.RoundTrip.allPeers.getUnavoidableExcess(e.RoundTrip.Excess.GetBase()))
 	if !w.isDeferrable && (size == minBulkWindowSize || delay < w.baseDelay) {
 		w.baseDelay = delay
 	}

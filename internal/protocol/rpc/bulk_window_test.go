@@ -112,8 +112,8 @@ func TestMaintenanceStopsYieldingToALastingDelay(t *testing.T) {
 		n.measureRoundTrip()
 	}
 	n.sendBurst(wire.ClassMaintenance, messageCount)
-	if n.RunFor(2 * time.Second); len(n.sent) != messageCount || n.client.GetAvoidableDelay() > MaxBulkQueueDelay {
-		t.Errorf("%d messages left in 2 s, and GetAvoidableDelay is %v; expected %d, and no delay", len(n.sent), n.client.GetAvoidableDelay(), messageCount)
+	if n.RunFor(2 * time.Second); len(n.sent) != messageCount || n.client.MeasureAvoidableDelay() > MaxBulkQueueDelay {
+		t.Errorf("%d messages left in 2 s, and MeasureAvoidableDelay is %v; expected %d, and no delay", len(n.sent), n.client.MeasureAvoidableDelay(), messageCount)
 	}
 }
 
@@ -195,5 +195,42 @@ func TestBulkWindowDoesNotWaitForTheOnlyNearPeer(t *testing.T) {
 	// Six windows are needed, and a ping of the near peer takes 300 ms.
 	if n.RunFor(500 * time.Millisecond); n.client.writeQueue.hasBacklog() {
 		t.Errorf("%d bytes are queued after 500 ms, expected none", n.client.writeQueue.byteCount)
+	}
+}
+
+func TestDelayOfLocalPeersLimitsTheAvoidableDelay(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		delayedNodes, blockedNodes []wire.NodeID
+		expectsDelay               bool
+	}{
+		"this node":                       {delayedNodes: []wire.NodeID{0}, expectsDelay: true},
+		"this node, without a local peer": {delayedNodes: []wire.NodeID{0}, blockedNodes: []wire.NodeID{2}, expectsDelay: true},
+		"the other zone":                  {delayedNodes: []wire.NodeID{1, 3}},
+	} {
+		n := newSiteNetwork(t, 4, 2, 2)
+		n.runWithRequests(5 * time.Second)
+		n.Network.Block(test.blockedNodes, []wire.NodeID{0})
+		n.runWithRequests(localSampleLifetime)
+		for _, node := range test.delayedNodes {
+			n.GetMachine(node).ExtraLatency = roundTrip / 2
+		}
+		n.runWithRequests(time.Second)
+		var delay time.Duration
+		n.GetMachine(0).Submit(func() { delay = n.client.MeasureAvoidableDelay() })
+		if n.RunFor(time.Millisecond); (delay > maxQueueDelay) != test.expectsDelay {
+			t.Errorf("%s: MeasureAvoidableDelay is %v, and expectsDelay is %t", name, delay, test.expectsDelay)
+		}
+	}
+}
+
+func TestMaintenanceDoesNotPauseOnAVeryLongRoute(t *testing.T) {
+	n := newBulkNetwork(t, 1e6)
+	n.Network.Conditions.Latency = simenv.Latency{Min: 125 * time.Millisecond, Max: 165 * time.Millisecond}
+	for endAt := n.Now() + 3*routeDelayPeriod; n.Now() < endAt; {
+		n.measureRoundTrip()
+	}
+	if pause := n.client.maintenanceQueue.window.getPause(); pause != 0 {
+		t.Errorf("getPause is %v, expected 0", pause)
 	}
 }

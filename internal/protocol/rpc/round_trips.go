@@ -23,8 +23,10 @@ type RoundTrips struct {
 
 	self        wire.NodeID
 	commonDelay commonDelayEstimator
-	routeDelay  routeDelayEstimator
 	jitter      jitterEstimator
+	// localPeers has the samples of the peers for which isLocal holds. localPingAt is the time of the last ping for it.
+	allPeers, localPeers avoidableDelayEstimator
+	localPingAt          time.Duration
 	// roster is sorted by ID.
 	roster []wire.Node
 	// peers has self, and the nodes that have answered a request.
@@ -59,6 +61,8 @@ const (
 	mixedShareDivisor = 8
 	// nearShareDivisor bounds the factor by which the preference for near nodes can concentrate requests.
 	nearShareDivisor = 10
+	// maxExcessSample bounds the effect of a few slow peers on a mean.
+	maxExcessSample = 250 * time.Millisecond
 )
 
 // summarizeDistances sorts distances, which must not be empty.
@@ -73,8 +77,9 @@ func (r *RoundTrips) summarizeDistances(distances []time.Duration) distanceSumma
 
 func newRoundTrips(self wire.NodeID) RoundTrips {
 	return RoundTrips{
-		Excess: hedging.Latency{Minimum: 15 * time.Millisecond, Maximum: 250 * time.Millisecond, DeviationCount: 4},
-		self:   self, siteCount: 1, peers: map[wire.NodeID]*peerDistance{self: {isMeasured: true}}, zones: map[string]distanceSummary{},
+		Excess:   hedging.Latency{Minimum: 15 * time.Millisecond, Maximum: maxExcessSample, DeviationCount: 4},
+		allPeers: newAvoidableDelayEstimator(), localPeers: newAvoidableDelayEstimator(),
+		self: self, siteCount: 1, peers: map[wire.NodeID]*peerDistance{self: {isMeasured: true}}, zones: map[string]distanceSummary{},
 	}
 }
 
@@ -226,7 +231,10 @@ func (r *RoundTrips) addSample(now time.Duration, peer wire.NodeID, sample time.
 		excess := sample - state.distance
 		r.Excess.Observe(excess)
 		r.commonDelay.addSample(peer, now-sample, excess)
-		r.routeDelay.addSample(now, excess)
+		r.allPeers.addSample(peer, now-sample, now, excess, r.Excess.GetBase())
+		if r.isLocal(peer) {
+			r.localPeers.addSample(peer, now-sample, now, excess, r.Excess.GetBase())
+		}
 	}
 	return state
 }

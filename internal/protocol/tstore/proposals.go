@@ -111,7 +111,7 @@ func (q *proposalQueue) measureQueueDelay() time.Duration {
 	q.peakUpdatedAt = now
 	// CheckCongestion sends pings, so it needs a sign of a queue first.
 	if max(q.leader.getAppendQueueTime(), q.endpoint.GetQueueDelay()) >= minQueueSign && q.endpoint.CheckCongestion() {
-		q.peakQueueDelay = max(q.peakQueueDelay, q.endpoint.GetAvoidableDelay())
+		q.peakQueueDelay = max(q.peakQueueDelay, q.endpoint.MeasureAvoidableDelay())
 	}
 	return q.peakQueueDelay
 }
