@@ -130,3 +130,45 @@ func returnWaivedNodeBeforeTheSwitch(t *testing.T, seed uint64) {
 	// The history has these reads, but not the write of kept.
 	f.DiscardHistory()
 }
+
+func TestWaivedNodeThatResumesBeforeTheSwitchBlocksNoRecovery(t *testing.T) {
+	for seed := range uint64(12) {
+		if err := resumeWaivedNodeBeforeTheSwitch(t, seed+1); err != nil {
+			t.Errorf("seed %d: %v", seed+1, err)
+		}
+	}
+}
+
+// waived keeps running behind a partition, so it needs no recovery, and has no marker of the waiver.
+func resumeWaivedNodeBeforeTheSwitch(t *testing.T, seed uint64) error {
+	config := newConfig()
+	config.Seed, config.NodeCount, config.Tuning.GroupSize = seed, 3, 0
+	f := startFixture(t, config)
+	defer f.DiscardHistory()
+	f.saveVia(0, f.NewPut(0, inlineSize))
+	f.RunFor(time.Second)
+	rolledBack, lagging, waived := f.getLeader(), f.getFollowers()[0], f.getFollowers()[1]
+	f.ExceedFaultBound()
+	rollBackDisk := f.saveDisks(rolledBack)
+	f.Crash(lagging)
+	f.saveVia(rolledBack, f.NewPut(0, inlineSize))
+	f.RunFor(2 * time.Second)
+	f.Isolate(waived)
+	f.setSpaceLevel(env.SpaceExhausted, []wire.NodeID{lagging})
+	f.GetMachine(lagging).Disk.HasNoFreeBytes = true
+	rollBackDisk()
+	f.Restart(lagging)
+	f.RunFor(recoveryTimeout)
+	f.waiveNodes(lagging, f.Genesis.Tokens[0].Hash, waived)
+	f.requireUnavailable(lagging, 0)
+	f.setSpaceLevel(env.SpaceSufficient, f.ListNodes())
+	f.Restart(rolledBack, lagging)
+	f.RunFor(4 * time.Second)
+	f.Heal()
+	for _, node := range f.ListNodes() {
+		_, _ = f.Get(node, 0) // These reads only make the members apply their logs.
+	}
+	f.RunFor(2 * recoveryTimeout)
+	_, violation := f.GetShardStatus(lagging, dataShard)
+	return violation
+}

@@ -250,7 +250,8 @@ func (b *barrier) releaseReaders() {
 // fetchEntries asks a member for the next committed entries, for as long as readers are blocked.
 func (b *barrier) fetchEntries(member int) {
 	q := b.queue
-	if member == q.selfIndex || !q.machine.hasState() || !b.race.IsRunning() {
+	// After a waiver, member may have committed entries that this group has replaced.
+	if member == q.selfIndex || !q.machine.hasState() || !b.race.IsRunning() || q.recovery.hasWaiver() {
 		return
 	}
 	appliedIndex := q.machine.state.Applied.Index
