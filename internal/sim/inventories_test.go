@@ -80,17 +80,25 @@ func TestMalformedInventoryRequestIsRefused(t *testing.T) {
 
 // The node is in no group, so it cannot list its copies itself, and they exceed the largest message that needs no stream.
 func TestRefillOfSmallValuesNeedsNoStream(t *testing.T) {
+	checkRefillWithoutStreams(t, wire.SafetyFormat)
+}
+
+func TestRefillWithoutStreamsIsReportedBeforeTheFinalization(t *testing.T) {
+	checkRefillWithoutStreams(t, wire.SafetyFormat-1)
+}
+
+func checkRefillWithoutStreams(t *testing.T, format wire.Format) {
 	scenario := refillScenario{nodeCount: 24, shardCount: 1, keyCount: 3000}
 	f := newFixture(t, sim.Config{
 		Seed: 1, NodeCount: scenario.nodeCount, ShardCount: scenario.shardCount,
-		Settings:          wire.Settings{EpochDuration: time.Hour, RelocationPeriod: 1000 * time.Hour, IsRelocationPaused: true, Format: wire.SafetyFormat},
+		Settings:          wire.Settings{EpochDuration: time.Hour, RelocationPeriod: 1000 * time.Hour, IsRelocationPaused: true, Format: format},
 		GetInitialRecords: func(genesis *wire.Genesis) map[wire.NodeID][]env.Mutation { return scenario.buildRecords(t, genesis) },
 	})
 	f.RunFor(5 * time.Second)
 	node := f.getNonMembers()[0]
 	listCopies := func() []string { return f.SaveDiskImage(node).ListKeys(sim.ObjectKeyPrefix) }
 	expectedCopies := listCopies()
-	dropMessages(f, func(sent message, body wire.Value) bool {
+	streams := dropMessages(f, func(sent message, body wire.Value) bool {
 		// A ping with one byte of padding is answered only after a stream has opened.
 		ping, isPing := body.(*wire.PingRequest)
 		needsStream := isPing && len(ping.Padding) == 1 || env.GetFragmentCount(len(wire.EncodeMessage(sent.Envelope))) > env.MaxFragmentCount
@@ -98,5 +106,11 @@ func TestRefillOfSmallValuesNeedsNoStream(t *testing.T) {
 	})
 	f.restartWithEmptyDisks(node)
 	f.RunFor(time.Minute)
-	f.require(slices.Equal(listCopies(), expectedCopies), "node %d has %d of %d copies", node, len(listCopies()), len(expectedCopies))
+	if copies := listCopies(); !slices.Equal(copies, expectedCopies) {
+		f.require(format < wire.SafetyFormat, "node %d has %d of %d copies", node, len(copies), len(expectedCopies))
+		f.require(f.getReport(node).IsRefilling, "node %d lacks copies, and reports no refill", node)
+	}
+	f.removeRules(streams)
+	f.RunFor(20 * time.Second)
+	f.require(slices.Equal(listCopies(), expectedCopies), "node %d lacks copies although streams work again", node)
 }
