@@ -14,5 +14,6 @@ All three scripts now exit with 0. A lead of the same test also held: every Pyth
 Python does not repeat at the 150 ms of several URLs: each attempt has its own handshake, so at a long round trip the copies of a value would share the caller's link.
 
 **Cost.** An unready node closes up to 100 connections a second. A bulk request for an unavailable shard opens a connection for each attempt. A Python read whose response takes over 0.7 s opens further connections.
+On six links with TLS, from 128 kbit/s up and with round trips of 40 to 500 ms, 8 Python reads each of 1 KB to 1 MiB took as long as before, and none failed. On two further links, every read failed both before and after.
 
 **Tests.** `TestErrorEndsItsConnectionOnlyAfterAFailedHealthCheck`, `TestBulkRequestLeavesAFaultyNodeBehindALoadBalancer`, `test_read_through_a_single_url_hedges_around_a_silent_node` and `test_read_tries_the_second_address_of_a_name_whose_first_is_silent`.

@@ -110,6 +110,7 @@ An audit listed checks that passed without their fix, or had been loosened. Each
 | The feed expires by the leader's own clock | `TestSeeds` | At least 8 of 300 seeds |
 | The same, only while the leader has no cluster time | `TestSeeds` | **Missed** in 1,000 |
 | Neither check of a lease's roster version | `TestOutdatedRosterGivesTheOldGroupNoLease` | A false absence. It passes if only `CoversRoster` lacks its check. |
+| The same | `outdated_roster_renews_lease_after_reset` on 26 real nodes, with [its patch](adapted-scripts/outdated_roster_renews_lease_after_reset.patch), which blocks the public ports during the removal | A stale read and a lost write, in one run. One run without the bug exits with 0. |
 | A recovery asks no witnesses | `TestFoundersWithOldDisksWaitForTheAddedNodes`, `TestGroupOfOneRecoversOnlyWithTheWholeRoster` | Both fail. |
 | A recovery ignores beacons | `TestFirstNodeFromBeforeGrowthDoesNotServeAlone`, on real processes | Fails |
 | A draw prefers near nodes | `TestGroupsWithoutZonesFavorNoSite`, new | 81 uneven groups of 120, against 11 to 24 |
