@@ -17,4 +17,5 @@ Five nodes that were built with `-race` then ran the recorded history for 150 s,
 `GORACE=log_path` also collects the reports of the integration tests' node processes, whose output a passing test discards. The step has a low priority and a timeout of 270 s, and says so if that ended any test.
 The first run on 32 cores took until about that timeout, of which the steps beside it took 137 s. It reported a race within a fake of the archive's tests, which the earlier run had missed.
 A `synctest` test that orders its steps by sleeping has such races, and they show only in some runs. So a report whose accesses are all in test files is printed, and fails nothing.
+In the second run, which shared the machine, the timeout ended the integration tests, and the archive's tests crashed. Its parallel `synctest` bubbles gave a segmentation fault within the detector in 1 of 5 further runs, so those two tests are skipped there.
 With the undo's race restored, the script exits with 1.
