@@ -120,4 +120,5 @@ Independent random steps almost never forget a vote during an election, so the n
 The seeds had excused any expired cursor once half of the clocks had been wrong by 30 minutes, in any directions. They now do so only if a majority's clocks have spanned the retention. 2,500 seeds pass.
 
 `TestReadAcrossSitesTakesOneRoundTrip/no_zones` failed on 4 of 16 other seeds, because its absolute limit assumed even groups, which only zones give. That limit now leaves out the groups whose majority is at another site.
+Of 24 further seeds, one still fails the other limit, with a median of 1.56 round trips at one site. That is not traced.
 `TestHotShardWithWritesFailsNoRead` passed on 70 other seeds, and the case with a tenth of the nodes blocked on 16.

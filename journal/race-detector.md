@@ -14,8 +14,9 @@ Five nodes that were built with `-race` then ran the recorded history for 150 s,
 | Run it beside the JavaScript tests, which leave the cores idle | Those use real time, so the load could fail them. |
 | **Fail only for a report, and run beside the linter and the simulations of the next format** | Chosen: `scripts/check-races`. No step beside it depends on timing, and the ordinary run judges every assertion. |
 
-`GORACE=log_path` also collects the reports of the integration tests' node processes, whose output a passing test discards. The step has a low priority and a timeout of 270 s, and says so if that ended any test.
-The first run on 32 cores took until about that timeout, of which the steps beside it took 137 s. It reported a race within a fake of the archive's tests, which the earlier run had missed.
+`GORACE=log_path` also collects the reports of the integration tests' node processes, whose output a passing test discards. The step has a low priority and a timeout of 200 s, and says so if that ended any test.
+The first run on 32 cores took until about its first timeout of 270 s, of which the steps beside it took 137 s. It reported a race within a fake of the archive's tests, which the earlier run had missed.
 A `synctest` test that orders its steps by sleeping has such races, and they show only in some runs. So a report whose accesses are all in test files is printed, and fails nothing.
 In the second run, which shared the machine, the timeout ended the integration tests, and the archive's tests crashed. Its parallel `synctest` bubbles gave a segmentation fault within the detector in 1 of 5 further runs, so those two tests are skipped there.
+That timeout added 146 s to CI, so it is now 200 s. The integration tests that have not run by then go unchecked, and `RACE_TIMEOUT_SECONDS` gives them longer.
 With the undo's race restored, the script exits with 1.
