@@ -14,7 +14,7 @@ const (
 	// A segment grows by its configured size for each rowsPerSizeStep rows of the table, up to maxSizeFactor times that
 	// size. The table, which every rotation copies, then grows with the square root of the write rate.
 	rowsPerSizeStep = 512
-	maxSizeFactor   = 16
+	maxSizeFactor   = index.MaxSegmentSizeFactor
 	// maxSegmentsPerUpdate bounds the puts that a leader runs at a time.
 	maxSegmentsPerUpdate = 8
 	// A member's turn lasts turnDuration. It starts no update in the last turnMargin, so that the next member sees its segments.

@@ -20,6 +20,10 @@ const (
 	DefaultFreshBudget = 240 << 10
 	// DefaultSegmentSize lets a segment of the change feed travel in datagrams.
 	DefaultSegmentSize = 64 << 10
+	// MaxSegmentSizeFactor times the segment size is the largest segment, and how long the keeper waits for a fresh value's offload.
+	MaxSegmentSizeFactor = 16
+	// MaxIdleTailSize is the most that the keeper leaves in the tail until further changes arrive.
+	MaxIdleTailSize = 2*MaxSegmentSizeFactor*DefaultSegmentSize + DefaultFreshBudget
 	// DefaultImportSegmentSize is the least size of the changes for which a swap has a segment of its own. Smaller ones
 	// would fill the segment table too early.
 	DefaultImportSegmentSize = 256 << 10

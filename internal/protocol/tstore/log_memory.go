@@ -43,8 +43,9 @@ func (s *Store) getCompactionBytes(g *group) int {
 // recentMemoryDivisor gives the budget for the unflushed records and changes of a node's groups.
 const recentMemoryDivisor = 4
 
-// minTailLimit is the least that index.MaxTailSize is lowered to. It keeps two swaps of an import between the limits for values and for writes.
-const minTailLimit = 8 * index.DefaultImportSegmentSize
+// minTailLimit is the least that index.MaxTailSize is lowered to. Its half, the limit for imports, must exceed
+// index.MaxIdleTailSize, or an import and the keeper would wait for each other.
+const minTailLimit = 2 * (index.MaxIdleTailSize + 2*index.DefaultImportSegmentSize)
 
 // isImportAboveMemoryShare applies a lowered limit of the tail to imports. The state machine applies only the full one.
 func (g *group) isImportAboveMemoryShare(command *wire.Command) bool {
@@ -70,6 +71,10 @@ func (s *Store) computeRecentLimit(g *group) int {
 	for _, other := range s.groups {
 		if other.machine.hasState() && !other.isRetired && other.address.Shard != wire.SystemShard {
 			recentSize, tailSize := other.machine.state.EstimateUnflushedMemory()
+			// A healthy shard keeps such a tail, which must not lower the limits.
+			if other.machine.state.GetChangeLog().GetTailSize() <= index.MaxIdleTailSize {
+				tailSize = 0
+			}
 			if freeSize -= recentSize + tailSize; other.machine.state.GetRecentSize() > minLimit/2 {
 				backlogCount++
 			}
