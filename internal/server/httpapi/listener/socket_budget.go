@@ -31,7 +31,7 @@ type socketBudget struct {
 	// credit is what may be charged before the next measurement.
 	credit                   atomic.Int64
 	isThrottled, isScheduled atomic.Bool
-	// mutex is held during a measurement.
+	// mutex is held during a measurement. The lock order is this mutex, the table's, a socketDescriptor's, and the socketPoller's.
 	mutex sync.Mutex
 }
 
@@ -58,7 +58,7 @@ type heldSocket struct {
 	connection *Connection
 }
 
-// chargeSocket must not be called with the table's mutex.
+// chargeSocket may measure, so its caller must hold no mutex of the budget's lock order.
 func (connection *Connection) chargeSocket(size int64) {
 	connection.account.size.Add(size)
 	if budget := &connection.table.sockets; budget.credit.Add(-size) < 0 {

@@ -144,3 +144,23 @@ func TestClosedConnectionLeavesTheTableOnceItsResponseIsSent(t *testing.T) {
 	}
 	waitForCondition(t, "the table is empty", func() bool { return bound.connections.GetCount() == 0 })
 }
+
+// An eviction holds the table's mutex while it waits for a socket, whose addStream waits for the poller's mutex.
+func TestPollerReleasesItsMutexBeforeAMeasurement(t *testing.T) {
+	bound := startBudgetListener(t)
+	follower := sendWithSmallWindow(t, bound, "GET /events HTTP/1.1\r\nHost: node\r\n\r\n")
+	table := bound.connections
+	waitForCondition(t, "the event stream is open", func() bool {
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		return table.connections[0].eventStreamCount.Load() == 1
+	})
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.sockets.credit.Store(0)
+	_, err := io.WriteString(follower, "\r\n")
+	apitest.RequireNoError(t, err)
+	waitForCondition(t, "the input is charged", func() bool { return table.sockets.credit.Load() < 0 })
+	waitForCondition(t, "the poller's mutex is free", bound.poller.mutex.TryLock)
+	bound.poller.mutex.Unlock()
+}

@@ -22,6 +22,7 @@ type socketPoller struct {
 	table             *ConnectionTable
 	queue, eventQueue *streamQueue
 
+	// mutex is the last in the lock order of socketBudget, so its holder must take no other lock.
 	mutex sync.Mutex
 	// streams is indexed by descriptor. An event of a closed socket may reach its successor, which only reads in vain.
 	streams []*polledStream
@@ -99,12 +100,16 @@ func (poller *socketPoller) replaceStream(descriptor int, previous, next *polled
 func (poller *socketPoller) pollSockets() {
 	defer func() { _ = poller.file.Close() }()
 	events, worker := make([]unix.EpollEvent, maxPolledEventCount), poller.queue.newWorker()
-	ready := make([]*polledStream, 0, maxPolledEventCount)
+	ready, unread := make([]*polledStream, 0, maxPolledEventCount), make([]*Connection, 0, maxPolledEventCount)
 	// Read returns only after stop.
 	_ = poller.raw.Read(func(instance uintptr) (isDone bool) {
 		for eventCount, hasYielded := len(events), true; eventCount == len(events); hasYielded = false {
 			eventCount = readEvents(instance, events)
-			ready = poller.appendIdleStreams(ready[:0], events[:eventCount])
+			ready, unread = poller.appendIdleStreams(ready[:0], unread[:0], events[:eventCount])
+			for _, connection := range unread {
+				connection.chargeUnreadInput()
+			}
+			clear(unread)
 			if hasYielded && len(ready) > 0 {
 				poller.table.pacers.anonymousRequests.RecordYield()
 			}
@@ -127,8 +132,9 @@ func readEvents(instance uintptr, events []unix.EpollEvent) int {
 	return int(count)
 }
 
-// appendIdleStreams records events, and appends the streams that the caller has thereby come to own.
-func (poller *socketPoller) appendIdleStreams(ready []*polledStream, events []unix.EpollEvent) []*polledStream {
+// appendIdleStreams records events, and appends the streams that the caller has thereby come to own to ready.
+// It appends the connections whose input may stay unread to unread.
+func (poller *socketPoller) appendIdleStreams(ready []*polledStream, unread []*Connection, events []unix.EpollEvent) ([]*polledStream, []*Connection) {
 	poller.mutex.Lock()
 	defer poller.mutex.Unlock()
 	for _, event := range events {
@@ -144,8 +150,8 @@ func (poller *socketPoller) appendIdleStreams(ready []*polledStream, events []un
 			ready = append(ready, stream)
 		}
 		if event.Events == unix.EPOLLIN && (!isIdle || stream.connection.eventStreamCount.Load() > 0) {
-			stream.connection.chargeUnreadInput()
+			unread = append(unread, stream.connection)
 		}
 	}
-	return ready
+	return ready, unread
 }
