@@ -102,6 +102,9 @@ func TestRestoreOfAnotherCopyOfAnArchiveIsNoRepetition(t *testing.T) {
 			requireNoError(t, os.CopyFS(source.getPath(copyName), os.DirFS(source.getPath("archive"))))
 		}
 	}
+	// The copies of "rsync --link-dest" share their unchanged files.
+	requireNoError(t, os.Remove(source.getPath("current/follower.lock")))
+	requireNoError(t, os.Link(source.getPath("outdated/follower.lock"), source.getPath("current/follower.lock")))
 	for _, flags := range [][]string{{"--delete-extra-keys"}, {"--delete-extra-keys", "--prefix", "a/"}} {
 		cluster := startBulkCluster(t, 1)
 		getArguments := func(name string, extraFlags ...string) []string {
