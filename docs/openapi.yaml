@@ -1160,6 +1160,7 @@ components:
         confirmed_at: {type: string, format: date-time}
         tokens: {type: array, items: {$ref: "#/components/schemas/TokenRecord"}}
         jobs: {type: array, items: {type: object, properties: {job: {type: string, format: byte}, scope: {type: string, format: byte}}}}
+        restores: {type: array, items: {$ref: "#/components/schemas/ReplacedRestore"}}
         next_after: {type: string}
     TokenRecord:
       type: object

@@ -15,9 +15,11 @@ Fixed for a planned move. It was found by an independent test of the operator's 
 
 The snapshot reads three shards, so that a token cannot inflate it with distinct jobs in each.
 
+The first fix missed the restores of all shards, whose jobs are in the catalog, as the independent test `successor_forgets_restore` showed. The snapshot now has them too, and the commit that stores the tokens adds them to the successor's [replaced restores](bug-replaced-restore-is-forgotten.md), where they do not expire.
+
 **Cost.** `token import` commits two commands for each job. For 72 hours, an input that the predecessor has seen needs a new `--job`. The export is not final while one of the first three shards is unavailable.
 Both commands must be of this release: the previous one exports no jobs, and takes a file with them for damaged.
 
 **Open.** The jobs of a lost cluster are lost with it: see [forgotten jobs](bug-forgotten-job.md).
 
-**Test.** `TestSuccessorRefusesTheJobsOfItsPredecessor`.
+**Tests.** `TestSuccessorRefusesTheJobsOfItsPredecessor` and `TestSuccessorRefusesTheRestoresOfItsPredecessor`.

@@ -85,6 +85,31 @@ func TestSuccessorRefusesTheJobsOfItsPredecessor(t *testing.T) {
 	requireValue(t, successor.getURL(0), "a/key", "imported")
 }
 
+func TestSuccessorRefusesTheRestoresOfItsPredecessor(t *testing.T) {
+	t.Parallel()
+	old := startCluster(t, 1)
+	requirePut(t, old.getURL(0), old.token, "key", "seed")
+	old.runDataCommand("backup create " + old.getPath("seed.backup"))
+	restore := "backup restore " + old.getPath("seed.backup") + " --overwrite --job "
+	old.runDataCommand(restore + "replaced")
+	old.runDataCommand(restore + "last")
+	requirePut(t, old.getURL(0), old.token, "key", "later")
+	old.runCommand("cluster freeze")
+	successor := old.startRestoredCluster()
+	old.runCommand("cluster retire " + successor.succeed(old))
+	old.runDataCommand("token export " + old.getPath("tokens.json"))
+	// A frozen cluster refuses a restore, but must accept the records of earlier ones.
+	successor.runCommand("cluster freeze")
+	successor.runCommand("token import " + old.getPath("tokens.json"))
+	successor.runCommand("cluster unfreeze")
+	for _, name := range []string{"replaced", "last"} {
+		successor.startDataCommand(successor.token, restore+name).requireExit(t, 1, "the move to this cluster has ended it")
+	}
+	requireValue(t, successor.getURL(0), "key", "later")
+	successor.runDataCommand(restore + "new")
+	requireValue(t, successor.getURL(0), "key", "seed")
+}
+
 func TestRestoreOfAnotherCopyOfAnArchiveIsNoRepetition(t *testing.T) {
 	t.Parallel()
 	source := startBulkCluster(t, 1)

@@ -117,7 +117,7 @@ func checkNotReplaced(record client.RestoreRecord, job bulk.Job) error {
 	for _, run := range slices.Backward(record.ReplacedRuns) {
 		// The repetition of a restore without --overwrite erases nothing.
 		if replaced := bulk.ParseJob(run.Job); strings.HasPrefix(run.RunID, overwriteRunPrefix) && replaced.MayHaveSameInput(job) {
-			return fmt.Errorf(`the same command has started a job at %s, but another restore has followed it, or "backup abort-restore" has ended it. %s`,
+			return fmt.Errorf(`the same command has started a job at %s, but another restore has followed it, or "backup abort-restore" or the move to this cluster has ended it. %s`,
 				replaced.FormatStart(), bulk.NewJobAdvice)
 		}
 	}

@@ -120,7 +120,7 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 	}
 	request := adminapi.ImportTokensRequest{ClusterID: snapshot.ClusterID, SuccessorID: snapshot.SuccessorID, AcceptsLaterRevocations: options.acceptsLaterRevocations}
 	request.IsRetirementPending, request.RetiredPredecessors = snapshot.IsRetirementPending, snapshot.RetiredPredecessors
-	request.Jobs, request.KeepTokens, request.IsDryRun = snapshot.Jobs, options.keptIDs, true
+	request.Jobs, request.Restores, request.KeepTokens, request.IsDryRun = snapshot.Jobs, snapshot.Restores, options.keptIDs, true
 	// The node checks every token before the first change.
 	total, err := s.sendTokenRecords(ctx, request, records)
 	if err == nil && len(revocation.IDs)+len(revocation.Holders) > 0 {
@@ -168,7 +168,7 @@ func (s *session) sendTokenRecords(ctx context.Context, request adminapi.ImportT
 		result.StoredCount, result.RevokedCount = total.StoredCount+result.StoredCount, total.RevokedCount+result.RevokedCount
 		result.UndecidedIDs = append(total.UndecidedIDs, result.UndecidedIDs...)
 		result.ConflictingIDs = append(total.ConflictingIDs, result.ConflictingIDs...)
-		total, request.Jobs = result, nil
+		total, request.Jobs, request.Restores = result, nil, nil
 	}
 	return total, nil
 }

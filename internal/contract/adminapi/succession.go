@@ -85,8 +85,9 @@ type ImportTokensRequest struct {
 	// IsRetirementPending and RetiredPredecessors are those of the snapshot.
 	IsRetirementPending bool     `json:"is_retirement_pending,omitempty"`
 	RetiredPredecessors []string `json:"retired_predecessors,omitempty"`
-	// Jobs are those of the snapshot. Only the first request needs them.
-	Jobs []publicapi.JobRecord `json:"jobs,omitempty"`
+	// Jobs and Restores are those of the snapshot. Only the first request needs them.
+	Jobs     []publicapi.JobRecord  `json:"jobs,omitempty"`
+	Restores []wire.ReplacedRestore `json:"restores,omitempty"`
 	// KeepTokens selects the tokens, with their descendants, that the cluster stores although it has had an offboarding.
 	KeepTokens []string `json:"keep_tokens,omitempty"`
 }

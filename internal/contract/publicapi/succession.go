@@ -45,6 +45,8 @@ type TokenSnapshot struct {
 	Tokens      []TokenRecord `json:"tokens"`
 	// Jobs has those of a cluster whose retirement is complete. Only the first page has them.
 	Jobs []JobRecord `json:"jobs,omitempty"`
+	// Restores accompanies Jobs, and has the last restores of all shards, oldest first.
+	Restores []wire.ReplacedRestore `json:"restores,omitempty"`
 	// NextAfter, unless empty, is the parameter "after" of the next page.
 	NextAfter string `json:"next_after,omitempty"`
 }

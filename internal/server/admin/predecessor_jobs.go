@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,31 @@ func (s *Service) ListJobs(ctx context.Context) (jobs []publicapi.JobRecord, _ e
 		}
 	}
 	return jobs, err
+}
+
+// ListRestores returns the restores of all shards for publicapi.TokenSnapshot. Like the jobs, they need wire.SafetyFormat.
+func ListRestores(catalog api.Catalog) []wire.ReplacedRestore {
+	if catalog.Settings.Format < wire.SafetyFormat {
+		return nil
+	}
+	listed := wire.Restore{ReplacedRuns: catalog.Restore.ReplacedRuns}
+	listed.AddReplacedRun(catalog.Restore)
+	return listed.ReplacedRuns
+}
+
+// addPredecessorRestores returns record with restores as its oldest ReplacedRuns, or nil if that changes nothing.
+func addPredecessorRestores(record wire.Restore, restores []wire.ReplacedRestore) *wire.Restore {
+	var merged wire.Restore
+	for _, run := range slices.Concat(restores, record.ReplacedRuns) {
+		if max(len(run.RunID), len(run.Job)) <= publicapi.MaxRestoreIDSize {
+			merged.AddReplacedRun(wire.Restore{RunID: run.RunID, Job: run.Job})
+		}
+	}
+	if slices.Equal(merged.ReplacedRuns, record.ReplacedRuns) {
+		return nil
+	}
+	record.ReplacedRuns = merged.ReplacedRuns
+	return &record
 }
 
 func (s *Service) listImportRuns(ctx context.Context, lastShard int) ([]api.OpenImport, error) {

@@ -19,7 +19,7 @@ func (s *Service) UpdateRestoreRecord(ctx context.Context, actor wire.Token, cha
 		if catalog.Settings.Format >= wire.SafetyFormat {
 			record.AddReplacedRun(catalog.Restore)
 		}
-		return api.CatalogUpdate{Restore: new(record)}, nil
+		return api.CatalogUpdate{Restore: new(record)}, CheckRestoreAllowed(catalog.Succession)
 	})
 	return record, err
 }

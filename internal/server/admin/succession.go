@@ -268,9 +268,6 @@ func checkSuccessionAllows(record wire.Succession, update api.CatalogUpdate) err
 	if record.IsRetired() && (createsTokens || len(update.PutNodes)+len(update.DeleteNodes) > 0) {
 		return newRetiredError(record)
 	}
-	if update.Restore != nil {
-		return CheckRestoreAllowed(record)
-	}
 	return nil
 }
 

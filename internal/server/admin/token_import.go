@@ -52,6 +52,7 @@ func (s *Service) ImportTokens(ctx context.Context, actor wire.Token, request ad
 		if err := s.recordPredecessorJobs(ctx, request.Jobs); err != nil {
 			return update, fmt.Errorf("record the jobs of the predecessor: %w", err)
 		}
+		update.Restore = addPredecessorRestores(catalog.Restore, request.Restores)
 		// A snapshot that is not final is for a lost cluster.
 		record, report := catalog.Succession, predecessorReport{allowsWrites: !isFinal || !request.IsRetirementPending}
 		if isFinal && !request.IsRetirementPending {

@@ -74,7 +74,7 @@ func (handler *Handler) serveTokenSnapshot(request *listener.Request, token wire
 		}
 		if catalog.Succession.IsRetired() && !page.IsRetirementPending && !isEmpty && len(after) == 0 {
 			page.Jobs, err = handler.listJobs()
-			page.IsRetirementPending = err != nil
+			page.Restores, page.IsRetirementPending = admin.ListRestores(catalog), err != nil
 		}
 		if !isEmpty {
 			addTokenPage(&page, catalog, after)
