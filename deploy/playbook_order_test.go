@@ -11,17 +11,20 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 // stubProgram is both the command line and the program to install. STOP_OBSTACLE, unless empty, refuses every stop.
+// The status fails if the file "unavailable" is beside the program, and the roster if "no-system-shard" is.
 const stubProgram = `#!/bin/sh
 case "$1 $2" in
-"status --json") echo '{"cluster_id": "cluster", "active_format": 1}' ;;
+"status --json") [ ! -e "$(dirname "$0")/unavailable" ] && echo "$STATUS" ;;
 "version --json") echo '{"oldest_format": 1, "newest_format": 1}' ;;
-"node list") echo "$ROSTER" ;;
+"node list") [ ! -e "$(dirname "$0")/no-system-shard" ] && echo "$ROSTER" ;;
 "node ok-to-stop")
 	if [ -n "$STOP_OBSTACLE" ]; then echo refused >>"$EVENTS_FILE"; exit 2; fi
 	for ids; do :; done
@@ -46,9 +49,19 @@ shiftkv_pid_command=echo 0
 shiftkv_restart_command=echo {{ ansible_play_hosts_all | sort | join(',') }} >>"$EVENTS_FILE"; exit 1
 `
 
-// runUpgradeUntilFirstEvent runs upgrade.yaml on hosts, whose nodes have health. It returns "refused" if stopObstacle
-// ended it, and otherwise the hosts among which the playbook chose its first restart.
+// runUpgradeUntilFirstEvent returns "refused" if stopObstacle ended the playbook, and otherwise the hosts among which
+// it chose its first restart.
 func runUpgradeUntilFirstEvent(t *testing.T, health []adminapi.NodeHealth, hosts, stopObstacle string) string {
+	event, output := runStubUpgrade(t, health, hosts, stopObstacle, func(string) {})
+	if event == "" {
+		t.Fatalf("ansible-playbook ended before a refusal or restart:\n%s", output)
+	}
+	return event
+}
+
+// runStubUpgrade runs upgrade.yaml on hosts, whose nodes have health, after prepareFiles has changed the stub's
+// directory. event is the first line of EVENTS_FILE, or empty.
+func runStubUpgrade(t *testing.T, health []adminapi.NodeHealth, hosts, stopObstacle string, prepareFiles func(directory string)) (event string, output []byte) {
 	if _, err := exec.LookPath("ansible-playbook"); err != nil {
 		t.Skip("needs ansible-playbook")
 	}
@@ -68,6 +81,8 @@ func runUpgradeUntilFirstEvent(t *testing.T, health []adminapi.NodeHealth, hosts
 	}
 	roster, err := json.Marshal(map[string]any{"nodes": nodes})
 	requireNoError(t, err)
+	status, err := json.Marshal(adminapi.ClusterStatus{ClusterID: "cluster", ActiveFormat: 1, NodeHealth: health})
+	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "shiftkv"), []byte(stubProgram), 0o700))
 	inventoryPath, eventsPath := filepath.Join(directory, "inventory.ini"), filepath.Join(directory, "events")
 	requireNoError(t, os.WriteFile(inventoryPath, []byte(stubInventory), 0o600))
@@ -75,14 +90,14 @@ func runUpgradeUntilFirstEvent(t *testing.T, health []adminapi.NodeHealth, hosts
 	command := exec.Command("ansible-playbook", "upgrade.yaml", "-i", inventoryPath, "--limit", "localhost,"+hosts, "-e", "shiftkv_program="+directory+"/shiftkv", "-e", "shiftkv_command="+directory+"/shiftkv")
 	command.Dir = "ansible"
 	command.Env = append(os.Environ(), "LC_ALL=C.UTF-8", "ANSIBLE_HOME="+directory, "ANSIBLE_REMOTE_TMP="+directory,
-		"ROSTER="+string(roster), "STOP_OBSTACLE="+stopObstacle, "EVENTS_FILE="+eventsPath)
-	output, runErr := command.CombinedOutput()
+		"STATUS="+string(status), "ROSTER="+string(roster), "STOP_OBSTACLE="+stopObstacle, "EVENTS_FILE="+eventsPath)
+	requireNoError(t, os.WriteFile(eventsPath, nil, 0o600))
+	prepareFiles(directory)
+	output, _ = command.CombinedOutput() // Every event ends the playbook with an error.
 	events, err := os.ReadFile(eventsPath)
-	if err != nil {
-		t.Fatalf("ansible-playbook ended before a refusal or restart: %v\n%s", runErr, output)
-	}
-	event, _, _ := strings.Cut(string(events), "\n")
-	return event
+	requireNoError(t, err)
+	event, _, _ = strings.Cut(string(events), "\n")
+	return event, output
 }
 
 func listHealthyNodes() (health []adminapi.NodeHealth) {
@@ -121,5 +136,41 @@ func TestPlaybookRestartsAnUnreadyNodeFirst(t *testing.T) {
 	health[4].IsReady = false
 	if hosts := runUpgradeUntilFirstEvent(t, health, "node3,node4", ""); hosts != "node4" {
 		t.Errorf("the playbook chose its first restart among %s, expected only the unready node4", hosts)
+	}
+}
+
+// The stub's pid_command finds no process, so only the lock tells a serving node from a stopped one.
+func TestPlaybookStartsOnlyUnlockedNodesWhileTheClusterDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	for isLocked, expected := range map[bool]string{false: "node4", true: ""} {
+		event, output := runStubUpgrade(t, listHealthyNodes(), "node4", "an obstacle", func(directory string) {
+			requireNoError(t, os.WriteFile(filepath.Join(directory, "unavailable"), nil, 0o600))
+			requireNoError(t, os.Mkdir(filepath.Join(directory, "node4", "pebble"), 0o700))
+			lock, err := vfs.Default.Lock(filepath.Join(directory, "node4", "pebble", "LOCK"))
+			requireNoError(t, err)
+			if isLocked {
+				t.Cleanup(func() { requireNoError(t, lock.Close()) })
+			} else {
+				requireNoError(t, lock.Close())
+			}
+		})
+		if event != expected {
+			t.Errorf("isLocked=%t: got the event %q, expected %q:\n%s", isLocked, event, expected, output)
+		}
+	}
+}
+
+func TestPlaybookStartsANodeWithoutAnIdentityOnlyIfOneIsUnreachable(t *testing.T) {
+	t.Parallel()
+	for isReachable, expected := range map[bool]string{false: "node4", true: ""} {
+		health := listHealthyNodes()
+		health[4].IsReachable = isReachable
+		event, output := runStubUpgrade(t, health, "node4", "an obstacle", func(directory string) {
+			requireNoError(t, os.Remove(filepath.Join(directory, "node4", "IDENTITY")))
+			requireNoError(t, os.WriteFile(filepath.Join(directory, "no-system-shard"), nil, 0o600))
+		})
+		if event != expected {
+			t.Errorf("isReachable=%t: got the event %q, expected %q:\n%s", isReachable, event, expected, output)
+		}
 	}
 }

@@ -9,6 +9,22 @@
 **Fix.** A node starts without an approval if its host has no process and its peers do not reach it. Both are required, so a wrong `shiftkv_pid_command` restarts no serving node.
 Approving every unreachable node was rejected, because it would worsen [another bug](bug-ok-to-stop-trusts-one-view.md).
 
-**Cost.** One more task on each host whose node is down.
-
 **Tests.** `TestPlaybookStartsStoppedNodesThatAGroupNeeds` and `TestPlaybookRestartsNoReachableNodeWithoutAnApproval` run the playbook with a stub command line.
+
+## Without a cluster, or without a data directory
+
+An independent test of that fix found that the playbook still started nobody with 3 of 5 nodes down, because its first requests failed. It also needed each node's `IDENTITY`.
+
+| Case | Evidence that the start stops nothing, besides a missing process |
+|---|---|
+| The status fails, because under half of the nodes can confirm the token. | No process has the lock of the node's database. A wrong token gives the same failure, so the missing process alone would not do. |
+| The data directory is missing or unused, so the node's ID is unknown. | The cluster has an unreachable node for each such host, beyond those that other hosts account for. |
+
+The first version read the roster before the second kind of start. With 3 of 5 down and one of their directories moved aside, it started two nodes, whose groups waited for the third, and exited with 2.
+The starts now need only the status, and the roster is read after them.
+On 5 real nodes, the playbook exits with 0 for 2, 3 and 5 stopped nodes, and for a moved directory among 1 and 3.
+
+**Cost.** Without a cluster, the first request takes 10 s to fail, and the program is installed before the cluster ID and the format are checked. A wrong one serves nothing and changes no data.
+If both `shiftkv_data_directory` and `shiftkv_pid_command` are wrong while a node outside the run is down, a serving node can restart without an approval.
+
+**Tests.** `TestPlaybookStartsOnlyUnlockedNodesWhileTheClusterDoesNotAnswer` and `TestPlaybookStartsANodeWithoutAnIdentityOnlyIfOneIsUnreachable`.

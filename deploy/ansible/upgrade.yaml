@@ -12,26 +12,16 @@
         fail_msg: Pass -e shiftkv_program=PATH, with the absolute path of the shiftkv program to install.
         quiet: true
 
-    - name: Request the status and the roster
-      ansible.builtin.command: "{{ settings.command }} {{ item }} --json"
-      loop: [status, node list]
-      register: documents
-      changed_when: false
+    - name: Read the state, if the cluster answers
+      block:
+        - name: Read the state
+          ansible.builtin.import_tasks: tasks/read_status.yaml
+      rescue:
+        - name: Continue without it
+          ansible.builtin.debug:
+            msg: The cluster may need its stopped nodes to answer. The request is repeated after their start.
 
-    - name: Keep what the hosts need
-      vars:
-        status: "{{ documents.results[0].stdout | from_json }}"
-        nodes: "{{ (documents.results[1].stdout | from_json).nodes }}"
-      ansible.builtin.set_fact:
-        cluster:
-          id: "{{ status.cluster_id }}"
-          active_format: "{{ status.active_format }}"
-          newest_format: "{{ nodes | map(attribute='health.program_format', default=0) | max }}"
-          unreachable_ids: "{{ nodes | rejectattr('health.is_reachable') | map(attribute='id') | list }}"
-          ready_ids: "{{ nodes | selectattr('is_ready') | selectattr('health.is_ready') | map(attribute='id') | list }}"
-        public_urls: "{{ nodes | items2dict(key_name='id', value_name='public_url') }}"
-
-- name: Copy the program, and find the pending nodes
+- name: Copy the program, start the stopped nodes, and find the pending ones
   hosts: shiftkv
   gather_facts: false
   vars_files: [defaults.yaml]
@@ -53,14 +43,20 @@
       ansible.builtin.shell: |
         set -eu
         next_program={{ (settings.installed_program + '.next') | quote }}
-        head --lines=1 {{ settings.data_directory | quote }}/IDENTITY
-        "$next_program" version --json
+        identity_path={{ settings.data_directory | quote }}/IDENTITY
         pid=$({{ settings.pid_command }})
+        if [ -e "$identity_path" ] || [ -e "/proc/$pid/exe" ]
+        then head --lines=1 "$identity_path"
+        else echo '{"cluster_id": ""}'
+        fi
+        "$next_program" version --json
         restart_before=$(date --date {{ shiftkv_restart_before | default('@0') | quote }} +%s)
         if cmp --silent "/proc/$pid/exe" "$next_program" && cmp --silent {{ settings.installed_program | quote }} "$next_program" &&
           [ "$(date --date "$(LC_ALL=C ps -o lstart= -p "$pid")" +%s)" -ge "$restart_before" ]
         then echo current
-        else echo pending
+        elif [ -e "/proc/$pid/exe" ]
+        then echo pending
+        else echo stopped
         fi
       become: "{{ settings.become }}"
       register: inspection
@@ -75,12 +71,20 @@
       ansible.builtin.set_fact:
         identity: "{{ inspection.stdout_lines[0] | from_json }}"
         program: "{{ inspection.stdout_lines[1] | from_json }}"
+
+    - name: Start the stopped nodes of a cluster that has not answered
+      ansible.builtin.include_tasks: tasks/start_without_cluster.yaml
+      when: hostvars.localhost.cluster is not defined
+
+    - name: Share the state of the cluster
+      ansible.builtin.set_fact:
         cluster: "{{ hostvars.localhost.cluster }}"
+      run_once: true
 
     - name: Require the right cluster, and a program that runs its format
       ansible.builtin.assert:
         that:
-          - identity.cluster_id == cluster.id
+          - identity.cluster_id == cluster.id or identity.cluster_id == '' and inspection.stdout_lines[2] == 'stopped'
           - program.oldest_format <= cluster.active_format | int <= program.newest_format
         fail_msg: >-
           The node belongs to cluster {{ identity.cluster_id }}, and the program runs formats {{ program.oldest_format }} to {{ program.newest_format }}.
@@ -88,40 +92,45 @@
         quiet: true
       any_errors_fatal: true
 
+    # A start stops nothing, so it needs no approval. The cluster refuses one while a group needs these nodes.
+    - name: Start the nodes that have no process
+      ansible.builtin.include_tasks: tasks/start_node.yaml
+      when: inspection.stdout_lines[2] == 'stopped' and restart is not defined and (identity.cluster_id == '' or identity.node_id in cluster.unreachable_ids)
+
+    # The roster needs the system shard, which may have needed those nodes.
+    - name: Request the roster
+      ansible.builtin.command: "{{ settings.command }} node list --json"
+      register: roster_document
+      changed_when: false
+      delegate_to: localhost
+      run_once: true
+
+    - name: Keep what the restarts need
+      vars:
+        nodes: "{{ (roster_document.stdout | from_json).nodes }}"
+      ansible.builtin.set_fact:
+        initially_ready_ids: "{{ nodes | selectattr('is_ready') | selectattr('health.is_ready') | map(attribute='id') | list }}"
+        public_urls: "{{ nodes | items2dict(key_name='id', value_name='public_url') }}"
+      run_once: true
+
     - name: Group the nodes
       ansible.builtin.group_by:
-        key: shiftkv_{{ 'current' if inspection.stdout_lines[2] == 'current' else 'pending_running' if identity.node_id in cluster.ready_ids else 'pending_down' }}
+        key: >-
+          shiftkv_{{ 'started' if restart is defined else 'current' if inspection.stdout_lines[2] == 'current'
+          else 'pending_running' if identity.node_id in initially_ready_ids else 'pending_down' }}
       changed_when: false
 
 # These may be what keeps the cluster from sparing others.
-- name: Restart the nodes that are down or not ready
+- name: Restart the nodes that are not ready
   hosts: shiftkv:&shiftkv_pending_down
   gather_facts: false
   any_errors_fatal: true
   vars_files: [defaults.yaml]
   tasks:
-    - name: Look for the process
-      ansible.builtin.shell: test -e "/proc/$({{ settings.pid_command }})/exe" || echo stopped
-      become: "{{ settings.become }}"
-      register: process_check
-      changed_when: false
-      ignore_unreachable: true
-
-    - name: Check the format
-      ansible.builtin.import_tasks: tasks/check_format.yaml
-
-    # A start stops nothing, so it needs no approval. The cluster refuses one while a group needs these nodes.
-    - name: Start the nodes that have no process
-      ansible.builtin.include_tasks: tasks/restart_node.yaml
-      vars:
-        awaits_readiness: false
-      when: process_check.stdout | default('') == 'stopped' and identity.node_id in cluster.unreachable_ids
-
-    - name: Restart the others
+    - name: Restart them
       ansible.builtin.include_tasks: tasks/restart_batches.yaml
       vars:
         awaits_readiness: false
-      when: restart is not defined
 
 # Ansible spends time on each host that a task skips, so the candidates for a batch are only as many as a batch can have.
 - name: Restart the running nodes

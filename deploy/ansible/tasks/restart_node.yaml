@@ -3,9 +3,10 @@
   ansible.builtin.shell: |
     set -eu
     program={{ settings.installed_program | quote }}
-    cp "$program.next" "$program.{{ identity.node_id }}"
-    sync "$program.{{ identity.node_id }}"
-    mv "$program.{{ identity.node_id }}" "$program"
+    temporary_path=$program.{{ inventory_hostname | quote }}.tmp
+    cp "$program.next" "$temporary_path"
+    sync "$temporary_path"
+    mv "$temporary_path" "$program"
     {{ settings.restart_command }}
   become: "{{ settings.become }}"
   register: restart
@@ -13,7 +14,7 @@
 
 - name: Wait until the node is ready
   ansible.builtin.uri:
-    url: "{{ shiftkv_public_url | default(hostvars.localhost.public_urls[identity.node_id]) }}/readyz"
+    url: "{{ shiftkv_public_url | default(public_urls[identity.node_id]) }}/readyz"
     ca_path: "{{ lookup('env', 'SHIFTKV_CA_FILE') or omit }}"
     timeout: 2
   register: readiness
