@@ -216,7 +216,7 @@ func addAndCheckBoundary(total *atomic.Int64, count int, interval int64) bool {
 
 // Interrupt closes the socket under the code that serves it, which then calls Close.
 func (connection *Connection) Interrupt() {
-	if connection.hasUnsentResponse() {
+	if connection.hasUnsentResponse() && !hasOpenWindow(connection.Conn) {
 		discardOnClose(connection.Conn)
 	}
 	_ = connection.Conn.Close()

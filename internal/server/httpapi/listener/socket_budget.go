@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// These divide the memory limit. From the first share on, all writes are throttled. Above the second, connections are evicted.
+	// These divide the memory limit. From the first share on, writes are throttled. Stalled bytes above the second cause evictions.
 	// The third is the least that is charged between two measurements.
 	throttleDivisor, evictionDivisor, measurementDivisor = 8, 4, 32
 	// A throttled socket accepts throttledWriteSize bytes, and the next only once it has sent those.
@@ -20,12 +20,13 @@ const (
 	writeOverheadSize = 1 << 10
 	// receiveBufferSize is Linux's default.
 	receiveBufferSize = 128 << 10
-	// maxTurnoverDuration spares the sockets whose bytes are only in flight.
+	// maxTurnoverDuration spares the sockets whose clients only pause.
 	maxTurnoverDuration = 500 * time.Millisecond
 )
 
 // socketBudget limits the kernel's memory for the sockets of a table. The kernel reports no release, so connections charge
-// what they may have added, and a measurement then replaces those charges. See journal/bug-unsent-bytes-outside-memory-limit.md.
+// what they may have added, and a measurement then replaces those charges. It neither delays nor evicts the response to a client
+// whose receive window is open. See journal/bug-unsent-bytes-outside-memory-limit.md.
 type socketBudget struct {
 	memoryLimit int64
 	// credit is what may be charged before the next measurement.
@@ -41,8 +42,8 @@ type socketAccount struct {
 	size atomic.Int64
 	// isLingering means that the connection is closed, except that the kernel still sends its last response.
 	isLingering atomic.Bool
-	// isThrottled and hasSmallBuffer are the options of the socket.
-	isThrottled, hasSmallBuffer atomic.Bool
+	// isThrottled is the option of the socket.
+	isThrottled atomic.Bool
 	// turnoverAt is when the socket had last sent as much as it holds, and sentSize is that of the connection at that time.
 	// The budget's mutex guards both.
 	turnoverAt time.Time
@@ -52,7 +53,7 @@ type socketAccount struct {
 // socketUsage is the kernel's memory for one socket, in bytes.
 type socketUsage struct{ sendSize, receiveSize int64 }
 
-// heldSocket is a connection that holds more than socketAllowance.
+// heldSocket is a connection whose stalled bytes exceed socketAllowance.
 type heldSocket struct {
 	socketUsage
 	connection *Connection
@@ -77,16 +78,13 @@ func (connection *Connection) chargeUnreadInput() {
 	connection.table.scheduleMeasurement()
 }
 
-// updateThrottle reports whether the next write is throttled. Event streams also limit their bytes in flight, because
-// one change makes thousands of them write at once, which on a full link would end in evictions.
+// updateThrottle reports whether the next write is throttled. A throttled response keeps its request's share of the limits for
+// longer, so that other reads are refused. An event stream has no such share, and one change makes thousands of them write at once.
 func (connection *Connection) updateThrottle() bool {
-	account, isThrottled := &connection.account, connection.table.sockets.isThrottled.Load()
-	if account.isThrottled.Swap(isThrottled) != isThrottled {
+	isThrottled := connection.table.sockets.isThrottled.Load() &&
+		(connection.eventStreamCount.Load() > 0 && connection.requestCount.Load() == 0 || !hasOpenWindow(connection.Conn))
+	if connection.account.isThrottled.Swap(isThrottled) != isThrottled {
 		setWriteThrottle(connection.Conn, isThrottled)
-	}
-	isSmall := isThrottled && connection.eventStreamCount.Load() > 0 && connection.requestCount.Load() == 0
-	if account.hasSmallBuffer.Swap(isSmall) != isSmall {
-		setSmallSendBuffer(connection.Conn, isSmall)
 	}
 	return isThrottled
 }
@@ -109,27 +107,27 @@ func (table *ConnectionTable) scheduleMeasurement() {
 	})
 }
 
-// measureSockets needs the budget's mutex. It repeats itself while a socket holds more than socketAllowance.
+// measureSockets needs the budget's mutex. It repeats itself while writes are throttled, or a socket holds more than socketAllowance.
 func (table *ConnectionTable) measureSockets(now time.Time) {
 	budget := &table.sockets
 	previousCredit := budget.credit.Load()
-	var totalSize int64
+	var totalSize, stalledSize, maxSize int64
 	var held []heldSocket
 	for _, connection := range table.listChargedConnections() {
-		usage := connection.measureSocket(now)
-		totalSize += usage.sendSize + usage.receiveSize
+		size, stalled := connection.measureSocket(now)
+		totalSize, stalledSize, maxSize = totalSize+size, stalledSize+stalled.sendSize+stalled.receiveSize, max(maxSize, size)
 		if connection.account.isLingering.Load() && !connection.hasUnsentResponse() {
 			_ = connection.closeSocket()
-		} else if usage.sendSize+usage.receiveSize > socketAllowance {
-			held = append(held, heldSocket{usage, connection})
+		} else if stalled.sendSize+stalled.receiveSize > socketAllowance {
+			held = append(held, heldSocket{stalled, connection})
 		}
 	}
-	totalSize -= table.evictHeldSockets(held, totalSize-budget.memoryLimit/evictionDivisor, now)
+	totalSize -= table.evictHeldSockets(held, stalledSize-budget.memoryLimit/evictionDivisor, now)
 	throttleSize := budget.memoryLimit / throttleDivisor
 	budget.isThrottled.Store(totalSize >= throttleSize)
 	// The charges during this measurement remain.
 	budget.credit.Add(max(throttleSize-totalSize, budget.memoryLimit/measurementDivisor) - previousCredit)
-	if len(held) > 0 {
+	if maxSize > socketAllowance || totalSize >= throttleSize {
 		table.scheduleMeasurement()
 	}
 }
@@ -138,24 +136,30 @@ func (table *ConnectionTable) listChargedConnections() (charged []*Connection) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	for _, connection := range table.connections {
-		if connection.account.size.Load() > 0 {
+		// A measurement can find the socket empty just before Close marks it as lingering.
+		if connection.account.size.Load() > 0 || connection.account.isLingering.Load() {
 			charged = append(charged, connection)
 		}
 	}
 	return charged
 }
 
-func (connection *Connection) measureSocket(now time.Time) socketUsage {
+// measureSocket returns the size of the socket, and its stalled part: the unread input, and the output behind a closed window.
+func (connection *Connection) measureSocket(now time.Time) (size int64, stalled socketUsage) {
 	account := &connection.account
 	chargedSize, sentSize := account.size.Load(), connection.sentSize.Load()
-	usage := getSocketUsage(connection.Conn)
-	size := usage.sendSize + usage.receiveSize
-	if account.size.Add(size - chargedSize); size <= socketAllowance {
+	stalled = getSocketUsage(connection.Conn)
+	size = stalled.sendSize + stalled.receiveSize
+	account.size.Add(size - chargedSize)
+	if stalled.sendSize > 0 && hasOpenWindow(connection.Conn) {
+		stalled.sendSize = 0
+	}
+	if stalledSize := stalled.sendSize + stalled.receiveSize; stalledSize <= socketAllowance {
 		account.turnoverAt = time.Time{}
-	} else if account.turnoverAt.IsZero() || sentSize-account.sentSize >= size {
+	} else if account.turnoverAt.IsZero() || sentSize-account.sentSize >= stalledSize {
 		account.turnoverAt, account.sentSize = now, sentSize
 	}
-	return usage
+	return size, stalled
 }
 
 // evictHeldSockets frees up to excessSize, the oldest bytes first, and returns the size that it has freed.

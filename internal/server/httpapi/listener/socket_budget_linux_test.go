@@ -3,6 +3,7 @@ package listener
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/apitest"
 )
 
@@ -150,11 +152,7 @@ func TestPollerReleasesItsMutexBeforeAMeasurement(t *testing.T) {
 	bound := startBudgetListener(t)
 	follower := sendWithSmallWindow(t, bound, "GET /events HTTP/1.1\r\nHost: node\r\n\r\n")
 	table := bound.connections
-	waitForCondition(t, "the event stream is open", func() bool {
-		table.mutex.Lock()
-		defer table.mutex.Unlock()
-		return table.connections[0].eventStreamCount.Load() == 1
-	})
+	waitForEventStream(t, table)
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.sockets.credit.Store(0)
@@ -163,4 +161,129 @@ func TestPollerReleasesItsMutexBeforeAMeasurement(t *testing.T) {
 	waitForCondition(t, "the input is charged", func() bool { return table.sockets.credit.Load() < 0 })
 	waitForCondition(t, "the poller's mutex is free", bound.poller.mutex.TryLock)
 	bound.poller.mutex.Unlock()
+}
+
+// throttleWithStalledReaders fills between an eighth and a quarter of the memory limit.
+func throttleWithStalledReaders(t *testing.T, bound *Listener) {
+	for range 50 {
+		sendWithSmallWindow(t, bound, "GET / HTTP/1.1\r\nHost: node\r\n\r\n")
+	}
+	bound.connections.scheduleMeasurement()
+	waitForCondition(t, "writes are throttled", bound.connections.sockets.isThrottled.Load)
+}
+
+func TestStalledReadersLeaveEventStreamsTheirSendBuffer(t *testing.T) {
+	bound := startBudgetListener(t)
+	sendWithSmallWindow(t, bound, "GET /events HTTP/1.1\r\nHost: node\r\n\r\n")
+	follower := waitForEventStream(t, bound.connections)
+	expectedSize := readSocketOption[int32](follower.Conn, unix.SOL_SOCKET, unix.SO_SNDBUF)
+	throttleWithStalledReaders(t, bound)
+	follower.updateThrottle()
+	if size := readSocketOption[int32](follower.Conn, unix.SOL_SOCKET, unix.SO_SNDBUF); size < expectedSize {
+		t.Errorf("the follower's send buffer has %d bytes, expected %d", size, expectedSize)
+	}
+}
+
+// connectDistantReader returns both ends of a connection whose window is open. A pacing rate of 1 byte a second simulates a slow link.
+func connectDistantReader(t *testing.T, bound *Listener) (client net.Conn, connection *Connection) {
+	table := bound.connections
+	client, err := new(net.Dialer).DialContext(t.Context(), "tcp", bound.GetAddress())
+	apitest.RequireNoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	waitForCondition(t, "the connection is accepted", func() bool {
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		for _, candidate := range table.connections {
+			if candidate.RemoteAddr().String() == client.LocalAddr().String() {
+				connection = candidate
+			}
+		}
+		return connection != nil
+	})
+	// Linux does not pace the first ten packets.
+	for range 10 {
+		_, err = io.WriteString(client, "HEAD / HTTP/1.1\r\nHost: node\r\n\r\n")
+		apitest.RequireNoError(t, err)
+		_, err = client.Read(make([]byte, 1024))
+		apitest.RequireNoError(t, err)
+	}
+	useRawDescriptor(connection.Conn, func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, 1)
+	})
+	apitest.RequireNoError(t, err)
+	return client, connection
+}
+
+// startDistantReads returns once the kernel has taken the response of each connection.
+func startDistantReads(t *testing.T, bound *Listener, count int) {
+	for index := range count {
+		client, connection := connectDistantReader(t, bound)
+		_, err := io.WriteString(client, "HEAD / HTTP/1.1\r\nHost: node\r\n\r\nGET / HTTP/1.1\r\nHost: node\r\n\r\n")
+		apitest.RequireNoError(t, err)
+		waitForCondition(t, "the request has ended", func() bool {
+			return connection.sentSize.Load() > int64(len(budgetTestBody)) && !connection.isServing()
+		})
+		if connection.account.isThrottled.Load() {
+			t.Fatalf("the response to reader %d was throttled, although its window is open", index)
+		}
+	}
+}
+
+func TestReadersWithOpenWindowsAreNeitherThrottledNorEvicted(t *testing.T) {
+	bound := startBudgetListener(t)
+	table := bound.connections
+	throttleWithStalledReaders(t, bound)
+	startDistantReads(t, bound, 200)
+	table.sockets.mutex.Lock()
+	defer table.sockets.mutex.Unlock()
+	table.measureSockets(time.Now())
+	table.measureSockets(time.Now().Add(maxTurnoverDuration))
+	if count := table.droppedCount.Load(); count > 0 {
+		t.Errorf("%d connections were evicted, expected none", count)
+	}
+}
+
+func TestBytesForOpenWindowsFitBesideTheMemoryLimit(t *testing.T) {
+	bound := startBudgetListener(t)
+	startDistantReads(t, bound, bound.config.MaxConnections-1)
+	var violation error
+	if size := sumQueuedBytes(t, bound); size > budgetTestMemoryLimit/3 {
+		violation = fmt.Errorf("the sockets hold %d bytes, expected at most %d", size, budgetTestMemoryLimit/3)
+	}
+	knownbug.ExpectFailure(t, "bug-unsent-bytes-outside-memory-limit", violation)
+}
+
+// The client has the default receive buffer, so its window is open for the first responses.
+func TestClientsThatStopReadingAreEvictedAboveTheBudget(t *testing.T) {
+	bound := startBudgetListener(t)
+	for range 200 {
+		client, err := new(net.Dialer).DialContext(t.Context(), "tcp", bound.GetAddress())
+		apitest.RequireNoError(t, err)
+		t.Cleanup(func() { _ = client.Close() })
+		_, err = io.WriteString(client, strings.Repeat("GET / HTTP/1.1\r\nHost: node\r\n\r\n", 20))
+		apitest.RequireNoError(t, err)
+		_, err = client.Read(make([]byte, 1))
+		apitest.RequireNoError(t, err)
+	}
+	waitForCondition(t, "the sockets fit", func() bool { return sumQueuedBytes(t, bound) <= budgetTestMemoryLimit/3 })
+}
+
+func TestLingeringConnectionWithoutChargeLeavesTheTable(t *testing.T) {
+	table := NewConnectionTable(1)
+	table.Add(&apitest.FakeSocket{Remote: "192.0.2.1"}, time.Now()).account.isLingering.Store(true)
+	table.scheduleMeasurement()
+	waitForCondition(t, "the table is empty", func() bool { return table.GetCount() == 0 })
+}
+
+// waitForEventStream returns the first connection of table, once that has an event stream.
+func waitForEventStream(t *testing.T, table *ConnectionTable) (connection *Connection) {
+	waitForCondition(t, "the event stream is open", func() bool {
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		if len(table.connections) > 0 {
+			connection = table.connections[0]
+		}
+		return connection != nil && connection.eventStreamCount.Load() == 1
+	})
+	return connection
 }

@@ -28,10 +28,11 @@ func writeAsSeparatePacket(socket net.Conn, buffer []byte) (int, error) { return
 // getSocketUsage returns zero, so the socketBudget has no effect, and needs none of the next functions.
 func getSocketUsage(net.Conn) socketUsage { return socketUsage{} }
 
-func setWriteThrottle(net.Conn, bool)   {}
-func setSmallSendBuffer(net.Conn, bool) {}
-func discardOnClose(net.Conn)           {}
-func shutDownSocket(net.Conn)           {}
+func hasOpenWindow(net.Conn) bool { return true }
+
+func setWriteThrottle(net.Conn, bool) {}
+func discardOnClose(net.Conn)         {}
+func shutDownSocket(net.Conn)         {}
 
 func isReset(net.Conn) bool { return false }
 

@@ -39,18 +39,8 @@ func setWriteThrottle(socket net.Conn, isThrottled bool) {
 	})
 }
 
-// setSmallSendBuffer selects the least size that Linux allows, or restores the automatic one.
-func setSmallSendBuffer(socket net.Conn, isSmall bool) {
-	useRawDescriptor(socket, func(descriptor uintptr) {
-		if isSmall {
-			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, 0)
-			return
-		}
-		// Before Linux 5.15 the second call fails, and the size stays fixed.
-		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, 2*maxUnsentSocketBytes)
-		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0)
-	})
-}
+// hasOpenWindow reports whether the peer's receive window has room for throttledWriteSize. Before Linux 5.4 it is always false.
+func hasOpenWindow(socket net.Conn) bool { return getTCPInfo(socket).Snd_wnd >= throttledWriteSize }
 
 // writeAsSeparatePacket is Write, but the kernel appends no later bytes to its packet. Those would ignore setWriteThrottle.
 func writeAsSeparatePacket(socket net.Conn, buffer []byte) (int, error) {
