@@ -53,6 +53,20 @@ func TestRollbackSeesTheChangesOfAnImportThatStartedBeforeIt(t *testing.T) {
 	cluster.requireRun(1, "a later import has created keys", rollback...)
 }
 
+func TestRollbackBeforeTheFinalizationIsNoSuccessAfterACompleteImport(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	endpoints := "--endpoints=" + cluster.startProxyWithoutJobs(cluster.Nodes[0].URL)
+	cluster.applyWrites(cluster.client, "a/key=backup")
+	cluster.requireRun(0, "", "backup", "create", cluster.getPath("backup"))
+	rollback := []string{"backup", "restore", cluster.getPath("backup"), "--overwrite", endpoints}
+	cluster.requireRun(0, "Restored 1 keys", rollback...)
+	cluster.requireRun(0, "Stored 1 keys", "import", cluster.writeInput("wrong", "wrong", "a/key"), endpoints)
+	cluster.requireRun(1, "does not record whether a later import has changed keys", rollback...)
+	cluster.requireRun(0, "Restored 1 keys", append(rollback, "--job", "second")...)
+	requireValue(t, cluster.Nodes[0].URL, "a/key", "backup")
+}
+
 func TestImportThatAnUndoHasRevertedIsNoRepetition(t *testing.T) {
 	t.Parallel()
 	cluster := startBulkCluster(t, 1)

@@ -240,14 +240,11 @@ func (cluster Cluster) NewRepetitionError(ctx context.Context, job Job) error {
 		return err
 	}
 	restore, _ := list.findID(uuid.UUID(wire.RestoreRunID).String())
-	if list.recordsJobs && restore.JobShardCount < len(shards) {
+	switch {
+	case !list.recordsJobs:
+		return job.NewRepetitionError(time.Now(), `until "shiftkv upgrade finalize", the cluster does not record whether a later import has changed keys`)
+	case restore.JobShardCount < len(shards):
 		return job.NewRepetitionError(time.Now(), "not every shard remembers whether a later import has changed keys")
-	}
-	for _, open := range list.jobs {
-		// Before wire.SafetyFormat, only the open runs are known. The restore has suspended the earlier ones.
-		if !list.recordsJobs && open.Refusal == "" {
-			restore.LaterChanges |= wire.ImportCounts(open.RunCounts).GetChanges()
-		}
 	}
 	return job.NewRepetitionError(time.Now(), describeLaterChanges(restore.LaterChanges, true))
 }
