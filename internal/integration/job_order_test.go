@@ -2,6 +2,7 @@ package integration
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -77,6 +78,25 @@ func TestImportThatAnUndoHasRevertedIsNoRepetition(t *testing.T) {
 	cluster.requireRun(0, "Stored 1 keys", arguments...)
 	cluster.requireRun(0, "deleted", "backup", "undo", cluster.getPath("archive"), "--token-id", publisher.id, "--since", since)
 	cluster.requireRun(1, "an undo may have reverted", arguments...)
+}
+
+// The previous release's undo and restore of a prefix send this deletion outside any run, and announce no writes.
+func TestImportThatThePreviousReleaseHasRevertedIsNoRepetition(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	input := cluster.writeInput("input", "value", "a/key")
+	cluster.requireRun(0, "Stored 1 keys", "import", input)
+	item, err := cluster.client.Head(t.Context(), "a/key")
+	requireNoError(t, err)
+	_, err = cluster.client.Delete(t.Context(), "a/key", client.IfVersion(item.Version), client.AllowRecreation())
+	requireNoError(t, err)
+	repetition := cluster.startCommand("import", input)
+	waitUntil(t, "the repetition exits", repetition.hasExited)
+	var violation error
+	if _, err = cluster.client.Head(t.Context(), "a/key"); repetition.command.ProcessState.Success() && errors.Is(err, client.ErrNotFound) {
+		violation = errors.New("the import exited with 0, and a/key is absent")
+	}
+	knownbug.ExpectFailure(t, "bug-previous-rollback-marks-no-job", violation)
 }
 
 func TestSuccessorRefusesTheJobsOfItsPredecessor(t *testing.T) {
