@@ -34,4 +34,13 @@ The last flood got 59,000 answers before, and 202,000 after.
 A flood that no longer exhausts the memory keeps its connections, so it goes on using the processors: a reader's median under the first flood rose from 1 to 15 ms, and its 99th percentile fell from 1.4 to 0.5 s.
 While a node is above its limit, new HTTP/2 requests wait, in steps of a collection and 100 ms. A request that declares over 100 trailers is reset.
 
+A later comparison overloaded a node of 128 MiB with 2,500 connections that read in a closed loop, beside 25 other readers, in two alternating runs of 10 s each:
+
+| Streams on each connection | Failed reads of the others before | After | Answers to the overload before | After |
+|---|---|---|---|---|
+| 8 | 34% and 23% | 13% and 8% | 76,000 and 49,000 | 83,000 and 62,000 |
+| 1 | 58% and 43% | 52% and 57% | 51,000 and 53,000 | 26,000 and 27,000 |
+
+The second overload thus gets half the answers. The waits in `reclaimMemory` are the likely cause, which was not confirmed.
+
 **Tests.** `TestHTTP2StreamsBeforeTheirAdmissionFitInTheMemoryLimit` measures a real process. Also `TestHTTP2StreamWaitsForItsTurnUntilItsConnectionIsEvicted`.
