@@ -35,7 +35,10 @@ Three nodes got as many tokens as they accepted, a listing, 8 concurrent listing
 **Cost.** A limit of 128 MiB holds about 40,000 tokens, and the full 41 MiB needs up to 1 GiB. The tombstones of one revocation are dropped together, so the fourth round above kept 211,000 of them, and fit under 40,000 tokens.
 A listing or revocation decodes the catalog twice more. One that waits for 10 s gets 503.
 
+**Regression.** That fix still kept the newest 150,000 tombstones, which weigh almost the whole catalog at 128 MiB. A token with a prefix could create and revoke tokens until no creation succeeded, for good, as the independent test `delegate_fills_small_catalog` showed.
+The kept tombstones are now measured by their weight too, so they take a fifth of the catalog, and at most one revocation more. The figures above are from before. A small node thus drops tombstones sooner, but only where the creation would otherwise fail.
+
 **Still open.** At 128 MiB, the revocation of a whole full catalog has no margin: one run of three exceeded the limit by 2 MiB, while Pebble held the entry and the catalog's records at once.
 A node with less memory than the creating one is not protected.
 
-**Tests.** `TestDescendantsOfATokenWithAPrefixShareOneQuota`, `TestListingOfOneTokenDoesNotCopyTheCatalog`, `TestListingOfAFullCatalogFitsASmallMemoryLimit`, `TestMemoryLimitBoundsTheTokens` and `TestLargeRequestWaitsForMemoryButNotForASlowClient`.
+**Tests.** `TestDescendantsOfATokenWithAPrefixShareOneQuota`, `TestListingOfOneTokenDoesNotCopyTheCatalog`, `TestListingOfAFullCatalogFitsASmallMemoryLimit`, `TestMemoryLimitBoundsTheTokens`, `TestRevokedTokensLeaveCapacityAtASmallMemoryLimit` and `TestLargeRequestWaitsForMemoryButNotForASlowClient`.

@@ -75,3 +75,22 @@ func TestMemoryLimitBoundsTheTokens(t *testing.T) {
 	// The replacement of a token, as in an offboarding, still works.
 	f.updateCatalog(api.CatalogUpdate{PutTokens: update.PutTokens, DeleteTokens: []wire.Digest{sha256.Sum256([]byte("0"))}})
 }
+
+// At this memory_limit, 180,000 tombstones would fill the catalog by themselves.
+func TestRevokedTokensLeaveCapacityAtASmallMemoryLimit(t *testing.T) {
+	const batchSize, batchCount = 10_000, 20
+	config := newConfig()
+	config.NodeCount, config.MemoryLimit, config.Settings.EpochDuration = 1, 128<<20, time.Hour
+	f := startFixture(t, config)
+	for batch := range batchCount {
+		var creation, revocation api.CatalogUpdate
+		for index := range batchSize {
+			hash := wire.Digest(sha256.Sum256(fmt.Append(nil, batch*batchSize+index)))
+			creation.PutTokens = append(creation.PutTokens, wire.Token{Hash: hash, Roles: wire.RoleWrite, CreatedAt: f.Genesis.CreatedAt})
+			revocation.DeleteTokens = append(revocation.DeleteTokens, hash)
+		}
+		f.readCurrentCatalog()
+		f.updateCatalog(creation)
+		f.updateCatalog(revocation)
+	}
+}

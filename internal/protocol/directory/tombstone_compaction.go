@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// keptTombstoneSize is the size of the newest tombstones, about 150,000, which are never dropped.
-	keptTombstoneSize = 8 << 20
+	// keptTombstoneWeight is the sum of computeRecordWeight for the newest tombstones, which are never dropped. They are about
+	// 150,000, or 35,000 at a memory_limit of 128 MiB.
+	keptTombstoneWeight = 8 << 20
 	// compactionSlackSize is freed beyond the need, so that few creations have to raise the tombstone compaction.
 	compactionSlackSize = 1 << 20
 	// Besides its size, a record takes recordMemorySize in the catalog and in the state of the system shard. A revocation takes
@@ -52,16 +53,16 @@ func (c *Catalog) PlanCapacityForTokens(records []wire.Record, memoryLimit int64
 		return records, total.computeSizeLimit()
 	}
 	compaction := catalogtable.TombstoneCompaction{Version: c.Version, KeptTokens: c.genesisTokens}
-	droppableSize, sums := -keptTombstoneSize, map[wire.Version]recordSum{}
+	droppableWeight, sums := -keptTombstoneWeight, map[wire.Version]recordSum{}
 	c.visitRecords("", func(record wire.Record) {
 		if compaction.DropsRecord(&record) {
-			droppableSize += page.GetRecordSize(&record)
+			droppableWeight += computeRecordWeight(&record, memoryLimit)
 			sums[record.Version] = sums[record.Version].addRecord(&record, memoryLimit)
 		}
 	})
 	for _, version := range slices.Sorted(maps.Keys(sums)) {
 		dropped := sums[version]
-		if droppableSize -= dropped.size; droppableSize < 0 || total.weight <= CreationSizeLimit-compactionSlackSize {
+		if droppableWeight -= dropped.weight; droppableWeight < 0 || total.weight <= CreationSizeLimit-compactionSlackSize {
 			break
 		}
 		compaction.Version, total = version, recordSum{total.size - dropped.size, total.weight - dropped.weight}
