@@ -62,10 +62,25 @@ A pause of relocation [no longer stops repairs](bug-pause-stops-repairs.md).
 An unreachable object still keeps a refill and `node remove` waiting. No node can tell a lost copy from a blocked one.
 A refill that ended would report a copy that the node lacks, and `ok-to-stop` would then approve the loss of the last one. The node restores all other copies and becomes ready meanwhile.
 A removal that ended would tell the operator to delete a disk that may have the last copy. Writing a lost value's key again ends both waits, and `--lost-shard` accepts the loss for nodes that are down.
-The removal is stricter than that argument needs: it also waits for a value that the draining nodes never held, because a page's row has only its least copy count.
-A second count in each row would change the stored state and its digest, and still wait for a lost page, whose values have unknown holders. It was not built, because a wrong count there deletes a last copy.
+
+### A lost value that the draining nodes never held
+
+The removal also waited for such a value, because a page's row had only its least copy count. From format 8, each count during a removal also sets the bit `IsDrained`.
+It says that a repair could omit every draining node from each object (`MayReplaceHolders`), which is trivially so for an object that lists none. A shard passes if all its pages and recent records have that property.
+The bit is written together with the count and its holder version, and each drain raises that version. So a later drain of a holder outdates it. Zero means the earlier rule.
+
+Two earlier versions were too weak, as reading them against the other rules showed:
+
+| Version | Fault |
+|---|---|
+| An object passes with `TargetCount` copies, or without a draining holder. | Absences lower `TargetCount`, so a removal could have left fewer copies than a write needs. |
+| Any object without a draining holder passes. | The simulator's audit requires that after a removal each reference lists a majority. The bit now requires that too, counting absent nodes. |
+
+**Cost.** One bit in each row, and a pass over the holders of the recent records during a removal. A removal can end while unrelated objects await the repair of copies on absent nodes.
+
+**Open.** It still waits for a lost page, whose values have unknown holders, and for a value whose holders were removed from the roster.
 
 **Tests.** `TestOneFullNodeStopsNeitherSmallWritesNorRotation`, `TestThreeNodesRotateWhileOneIsDown`, `TestRotationsWithoutOneNodeKeepWritesThroughAnOldDisk` and
 `TestEmptyDiskIsReadyOnceItHasEveryReachableCopy` in `internal/sim`.
-`TestThreeNodesRotateWhileOneHasNoSpace` and `small_rotation_test.go` have the later cases. The expected failures are
-`TestSmallClusterRotatesWhileItsOnlyOutsideNodeHasNoSpaceForASecondState` and `TestRemovalIgnoresALostValueThatTheNodeNeverHeld`.
+`TestThreeNodesRotateWhileOneHasNoSpace` and `small_rotation_test.go` have the later cases, and `TestRemovalIgnoresALostValueThatTheNodeNeverHeld` the removal. The expected failures are
+`TestSmallClusterRotatesWhileItsOnlyOutsideNodeHasNoSpaceForASecondState` and `TestRemovalIgnoresALostValueWhoseHoldersWereRemoved`.

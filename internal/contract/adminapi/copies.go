@@ -14,6 +14,7 @@ type CopySummary struct {
 	UnderReplicatedPageCount int          `json:"under_replicated_page_count"`
 	UncountedPageCount       int          `json:"uncounted_page_count"`
 	HasFewHolders            bool         `json:"has_few_holders,omitempty"`
+	IsDrained                bool         `json:"is_drained,omitempty"`
 }
 
 // GetCopyCount returns the number of copies that an object has while every node is up.

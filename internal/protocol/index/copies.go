@@ -44,6 +44,7 @@ func (s *State) applyPageCopies(updates []wire.PageCopies) {
 			continue
 		}
 		page.MinCopyCount, page.CountedVersion, page.HasFewHolders = update.MinCopyCount, update.CountedVersion, update.HasFewHolders
+		page.IsDrained = update.IsDrained
 		if repair := update.Repair; repair != nil {
 			page.Object.Holders, page.Substitutes, page.Revision = repair.Holders, repair.Substitutes, page.Revision+1
 			for _, record := range repair.Recent {
@@ -71,12 +72,15 @@ type CopyShortfall struct {
 	ByCopyCount   [][]*wire.Page
 	holderVersion wire.Version
 	hasFewHolders bool
+	isDrained     bool
 }
 
 // GetCopyShortfall compares the page table and recent with holders.
 func (s *State) GetCopyShortfall(holders *placement.HolderSet) CopyShortfall {
 	missingCounts, hasFewHolders := map[*wire.Page]int{}, false
+	isDrained := holders.HasLeavingNodes() && s.Metadata.Format >= wire.SafetyFormat
 	s.recent.VisitRecords("", "", func(record *wire.Record) {
+		isDrained = isDrained && (record.Value == nil || holders.IsDrained(record.Value.Holders))
 		if missingCount := holders.TargetCount - holders.GetMinCopyCount([]wire.Record{*record}); missingCount > 0 {
 			page := s.FindPage(record.Key)
 			missingCounts[page] = max(missingCounts[page], missingCount)
@@ -93,18 +97,20 @@ func (s *State) GetCopyShortfall(holders *placement.HolderSet) CopyShortfall {
 			shortfall.Uncounted = append(shortfall.Uncounted, page)
 		default:
 			count = min(count, int(page.MinCopyCount))
+			isDrained = isDrained && page.IsDrained
 		}
 		if count < holders.TargetCount {
 			shortfall.ByCopyCount[count] = append(shortfall.ByCopyCount[count], page)
 		}
 	}
 	shortfall.hasFewHolders = hasFewHolders && holders.TargetCount == placement.MaxCopyCount && s.Metadata.Format >= wire.SafetyFormat
+	shortfall.isDrained = isDrained
 	return shortfall
 }
 
 // GetSummary returns the totals of the shortfall.
 func (c CopyShortfall) GetSummary() wire.CopySummary {
-	summary := wire.CopySummary{HolderVersion: c.holderVersion, MinCopyCount: len(c.ByCopyCount), UncountedPageCount: len(c.Uncounted), HasFewHolders: c.hasFewHolders}
+	summary := wire.CopySummary{HolderVersion: c.holderVersion, MinCopyCount: len(c.ByCopyCount), UncountedPageCount: len(c.Uncounted), HasFewHolders: c.hasFewHolders, IsDrained: c.isDrained}
 	for count, pages := range c.ByCopyCount {
 		if summary.UnderReplicatedPageCount += len(pages); len(pages) > 0 {
 			summary.MinCopyCount = min(summary.MinCopyCount, count)

@@ -25,16 +25,20 @@ func (c *itemCoder) codePage(page, previous *wire.Page) {
 	codeInteger(c, &page.OldestEpoch, page.Object.Epoch)
 	codeInteger(c, &page.OldestPlacedAt, page.Object.PlacedAt)
 	// Before wire.SafetyFormat, this integer has only the count.
-	const fewHoldersBit = 1 << 8
+	const fewHoldersBit, drainedBit = 1 << 8, 1 << 9
 	packCount := func(row *wire.Page) uint16 {
+		packed := uint16(row.MinCopyCount)
 		if row.HasFewHolders {
-			return uint16(row.MinCopyCount) | fewHoldersBit
+			packed |= fewHoldersBit
 		}
-		return uint16(row.MinCopyCount)
+		if row.IsDrained {
+			packed |= drainedBit
+		}
+		return packed
 	}
 	packed := packCount(page)
 	codeInteger(c, &packed, packCount(previous))
-	page.MinCopyCount, page.HasFewHolders = uint8(packed), packed&fewHoldersBit != 0
+	page.MinCopyCount, page.HasFewHolders, page.IsDrained = uint8(packed), packed&fewHoldersBit != 0, packed&drainedBit != 0
 	codeInteger(c, &page.CountedVersion, previous.CountedVersion)
 	codeText(c, &page.Substitutes, previous.Substitutes)
 	codeInteger(c, &page.Revision, 0)

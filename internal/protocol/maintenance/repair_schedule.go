@@ -89,6 +89,7 @@ func (m *Maintainer) countCopies(shard wire.ShardID, pages []*wire.Page, done fu
 				update := m.getPageCopies(shard, pages[index], pages[index].Object.Holders, nil)
 				update.MinCopyCount, update.CountedVersion = min(update.MinCopyCount, inspection.MinCopyCount), min(update.CountedVersion, inspection.CountedVersion)
 				update.HasFewHolders = update.HasFewHolders || inspection.HasFewHolders && m.marksFewHolders(shard)
+				update.IsDrained = update.IsDrained && inspection.IsDrained
 				updates = append(updates, update)
 			}
 			done(nil)
@@ -112,6 +113,7 @@ func (m *Maintainer) getPageCopies(shard wire.ShardID, page *wire.Page, pageHold
 		Start: page.Start, Seed: page.Object.Seed, Revision: page.Revision, CountedVersion: holders.Version,
 		MinCopyCount:  uint8(min(holders.GetReportedCopyCount(pageHolders.GetNodes()), holders.GetMinCopyCount(records))),
 		HasFewHolders: m.marksFewHolders(shard) && (page.RecordCount > 0 && holders.HasFewHolders(pageHolders) || holders.HasValueWithFewHolders(records)),
+		IsDrained:     m.marksFewHolders(shard) && holders.IsDrained(pageHolders) && holders.AreValuesDrained(records),
 	}
 }
 

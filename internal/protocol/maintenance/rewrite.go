@@ -286,6 +286,7 @@ func (r *rewrite) storePage(row *wire.Page, records []wire.Record, done func(err
 			row.Object, row.OldestEpoch, row.OldestPlacedAt = *reference, reference.Epoch, reference.PlacedAt
 			copies := m.getPageCopies(r.view.Shard, row, reference.Holders, records)
 			row.MinCopyCount, row.CountedVersion, row.HasFewHolders = copies.MinCopyCount, copies.CountedVersion, copies.HasFewHolders
+			row.IsDrained = copies.IsDrained
 			bounds := m.directory.GetPlacementBounds()
 			for _, record := range records {
 				if record.Value != nil {

@@ -30,6 +30,8 @@ type HolderSet struct {
 	minOutsideCounts []int
 	// leavingZones has the zone of each node that is being removed, or 0 if that zone has no active node.
 	leavingZones []uint16
+	// drainingNodes is sorted.
+	drainingNodes []wire.NodeID
 	// requiredCount is GetRequiredCopyCount for the set.
 	requiredCount int
 	// withAbsent is the set that also has the absent nodes.
@@ -44,6 +46,7 @@ func NewHolderSet(nodes []wire.Node, absent []wire.NodeID, copyCount int, versio
 	set, zoneNumbers := &HolderSet{zoneSizes: []int{0}, copyCount: copyCount}, map[string]uint16{}
 	for _, node := range nodes {
 		if node.IsDraining {
+			set.drainingNodes = append(set.drainingNodes, node.ID)
 			continue
 		}
 		if zoneNumbers[node.Zone] == 0 {
@@ -186,6 +189,24 @@ func (s *HolderSet) HasLeavingNodes() bool { return len(s.leavingZones) > 0 }
 func (s *HolderSet) DependsOnLeavingNodes(holders wire.Holders) bool {
 	nodes := holders.GetNodes()
 	return s.withAbsent.countOutsideZone(nodes, 0) < GetMajority(min(len(nodes), s.withAbsent.TargetCount))
+}
+
+// IsDrained reports that a node is being removed, that a repair could omit every draining node from holders, and that
+// the other nodes, absent or not, have most of the copies. An object that lists no draining node needs no reachable copy.
+func (s *HolderSet) IsDrained(holders wire.Holders) bool {
+	if !s.HasLeavingNodes() {
+		return false
+	}
+	remaining := slices.DeleteFunc(holders.GetNodes(), func(node wire.NodeID) bool {
+		_, isDraining := slices.BinarySearch(s.drainingNodes, node)
+		return isDraining
+	})
+	return s.MayReplaceHolders(holders.GetNodes(), remaining) && s.withAbsent.countOutsideZone(remaining, 0) >= GetMajority(s.withAbsent.TargetCount)
+}
+
+// AreValuesDrained is IsDrained for every value of records.
+func (s *HolderSet) AreValuesDrained(records []wire.Record) bool {
+	return s.HasLeavingNodes() && !slices.ContainsFunc(records, func(record wire.Record) bool { return record.Value != nil && !s.IsDrained(record.Value.Holders) })
 }
 
 // HasFewHolders reports that an object has no majority of MaxCopyCount copies, even with those on absent nodes. That is so

@@ -39,3 +39,23 @@ func TestZoneSpreadAtMostDoublesTheMeanLoadOfASmallZone(t *testing.T) {
 		}
 	}
 }
+
+// Node 0 of 6 is leaving, so a write needs 3 copies.
+func TestDrainedObjectListsNoDrainingNodeOrHasTheCopiesOfAWrite(t *testing.T) {
+	nodes := []wire.Node{{ID: 0, IsDraining: true}, {ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
+	for _, test := range []struct {
+		holders, absent []wire.NodeID
+		expected        bool
+	}{
+		{holders: []wire.NodeID{3, 4, 5}, absent: []wire.NodeID{3, 4, 5}, expected: true},
+		{holders: []wire.NodeID{4, 5}, absent: []wire.NodeID{4, 5}},
+		{holders: []wire.NodeID{0, 3, 4, 5}, absent: []wire.NodeID{3, 4, 5}},
+		{holders: []wire.NodeID{0, 1, 2, 3}, absent: []wire.NodeID{4, 5}, expected: true},
+		{holders: []wire.NodeID{0, 1, 2}, absent: []wire.NodeID{3, 4, 5}},
+		{holders: []wire.NodeID{0, 1, 2}},
+	} {
+		if isDrained := NewHolderSet(nodes, test.absent, 5, 1).IsDrained(wire.NewHolders(test.holders)); isDrained != test.expected {
+			t.Errorf("holders %v with the absent nodes %v: IsDrained returned %t", test.holders, test.absent, isDrained)
+		}
+	}
+}

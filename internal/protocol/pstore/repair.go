@@ -86,6 +86,7 @@ func (s *Store) handleInspectPage(caller rpc.Caller, request *wire.InspectPageRe
 		holders := s.directory.Catalog.Roster.Holders
 		reply := &wire.InspectPageReply{MinCopyCount: uint8(holders.GetMinCopyCount(records)), CountedVersion: holders.Version}
 		reply.HasFewHolders = s.endpoint.GetActiveFormat() >= wire.SafetyFormat && holders.HasValueWithFewHolders(records)
+		reply.IsDrained = s.endpoint.GetActiveFormat() >= wire.SafetyFormat && holders.AreValuesDrained(records)
 		reply.Held = listHeldRecords(records, request.Holders.GetNodes())
 		caller.Reply(reply)
 	})

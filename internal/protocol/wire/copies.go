@@ -44,6 +44,7 @@ type PageCopies struct {
 	CountedVersion Version
 	Repair         *PageRepair
 	HasFewHolders  bool `format:"8"`
+	IsDrained      bool `format:"8"`
 }
 
 // PageRepair lists new copies of the objects of a page's key range, without a rewrite of the page.
@@ -137,6 +138,7 @@ type InspectPageReply struct {
 	CountedVersion Version
 	Held           []Record
 	HasFewHolders  bool `format:"8"`
+	IsDrained      bool `format:"8"`
 }
 
 // CopySummary describes the copies of a shard's objects, without those on absent, draining and removed nodes.
@@ -152,6 +154,8 @@ type CopySummary struct {
 	UncountedPageCount int
 	// HasFewHolders reports an object with at most half of its copies, even if those on absent nodes count.
 	HasFewHolders bool `format:"8"`
+	// IsDrained is placement.HolderSet.IsDrained of every object outside the uncounted pages.
+	IsDrained bool `format:"8"`
 }
 
 // RepairRequest asks a node to add the copies that the objects of View lack, and to commit their references.

@@ -78,6 +78,8 @@ type Page struct {
 	Revision uint32
 	// HasFewHolders is placement.HolderSet.HasFewHolders of any of those objects, at the last count. No absence outdates it.
 	HasFewHolders bool `format:"8"`
+	// IsDrained is placement.HolderSet.IsDrained of all of those objects, in the same holder set as MinCopyCount.
+	IsDrained bool `format:"8"`
 }
 
 // WriteRecord is the recorded result of a write ID.

@@ -10,16 +10,17 @@ func isZero[Field comparable](field Field) bool { return field == *new(Field) }
 
 func setZero[Field any](field *Field) { *field = *new(Field) }
 
-// marshal5Fields omits any later fields
-func (z *CopySummary) marshal5Fields(b []byte) (o []byte, err error) {
+// marshal6Fields omits any later fields
+func (z *CopySummary) marshal6Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.HolderVersion))
 	o = msgp.AppendInt(o, z.MinCopyCount)
 	o = msgp.AppendInt(o, z.UnderReplicatedPageCount)
 	o = msgp.AppendInt(o, z.UncountedPageCount)
 	o = msgp.AppendBool(o, z.HasFewHolders)
+	o = msgp.AppendBool(o, z.IsDrained)
 	return
 }
 
@@ -38,8 +39,8 @@ func (z *CopySummary) marshal4Fields(b []byte) (o []byte, err error) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopySummary) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
-	case !isZero(z.HasFewHolders):
-		return z.marshal5Fields(b)
+	case !isZero(z.HasFewHolders), !isZero(z.IsDrained):
+		return z.marshal6Fields(b)
 	default:
 		return z.marshal4Fields(b)
 	}
@@ -48,6 +49,7 @@ func (z *CopySummary) MarshalMsg(b []byte) ([]byte, error) {
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *CopySummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.HasFewHolders)
+	setZero(&z.IsDrained)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -99,6 +101,14 @@ func (z *CopySummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDrained, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDrained")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -113,7 +123,7 @@ func (z *CopySummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopySummary) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -902,11 +912,11 @@ func (z *ImportView) Msgsize() (s int) {
 	return
 }
 
-// marshal4Fields omits any later fields
-func (z *InspectPageReply) marshal4Fields(b []byte) (o []byte, err error) {
+// marshal5Fields omits any later fields
+func (z *InspectPageReply) marshal5Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, z.MinCopyCount)
 	o = msgp.AppendUint64(o, uint64(z.CountedVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -918,6 +928,7 @@ func (z *InspectPageReply) marshal4Fields(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasFewHolders)
+	o = msgp.AppendBool(o, z.IsDrained)
 	return
 }
 
@@ -942,8 +953,8 @@ func (z *InspectPageReply) marshal3Fields(b []byte) (o []byte, err error) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InspectPageReply) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
-	case !isZero(z.HasFewHolders):
-		return z.marshal4Fields(b)
+	case !isZero(z.HasFewHolders), !isZero(z.IsDrained):
+		return z.marshal5Fields(b)
 	default:
 		return z.marshal3Fields(b)
 	}
@@ -952,6 +963,7 @@ func (z *InspectPageReply) MarshalMsg(b []byte) ([]byte, error) {
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *InspectPageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.HasFewHolders)
+	setZero(&z.IsDrained)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -1008,6 +1020,14 @@ func (z *InspectPageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDrained, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDrained")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1026,7 +1046,7 @@ func (z *InspectPageReply) Msgsize() (s int) {
 	for za0001 := range z.Held {
 		s += z.Held[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1196,11 +1216,11 @@ func (z *InventoryRequest) Msgsize() (s int) {
 	return
 }
 
-// marshal10Fields omits any later fields
-func (z *Page) marshal10Fields(b []byte) (o []byte, err error) {
+// marshal11Fields omits any later fields
+func (z *Page) marshal11Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Start)
 	o, err = z.Object.MarshalMsg(o)
 	if err != nil {
@@ -1215,6 +1235,7 @@ func (z *Page) marshal10Fields(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, string(z.Substitutes))
 	o = msgp.AppendUint32(o, z.Revision)
 	o = msgp.AppendBool(o, z.HasFewHolders)
+	o = msgp.AppendBool(o, z.IsDrained)
 	return
 }
 
@@ -1242,8 +1263,8 @@ func (z *Page) marshal9Fields(b []byte) (o []byte, err error) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Page) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
-	case !isZero(z.HasFewHolders):
-		return z.marshal10Fields(b)
+	case !isZero(z.HasFewHolders), !isZero(z.IsDrained):
+		return z.marshal11Fields(b)
 	default:
 		return z.marshal9Fields(b)
 	}
@@ -1252,6 +1273,7 @@ func (z *Page) MarshalMsg(b []byte) ([]byte, error) {
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.HasFewHolders)
+	setZero(&z.IsDrained)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -1355,6 +1377,14 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDrained, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDrained")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1369,15 +1399,15 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Page) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Start) + z.Object.Msgsize() + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Substitutes)) + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Start) + z.Object.Msgsize() + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Substitutes)) + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
-// marshal7Fields omits any later fields
-func (z *PageCopies) marshal7Fields(b []byte) (o []byte, err error) {
+// marshal8Fields omits any later fields
+func (z *PageCopies) marshal8Fields(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Start)
 	o = msgp.AppendBytes(o, (z.Seed)[:])
 	o = msgp.AppendUint32(o, z.Revision)
@@ -1393,6 +1423,7 @@ func (z *PageCopies) marshal7Fields(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasFewHolders)
+	o = msgp.AppendBool(o, z.IsDrained)
 	return
 }
 
@@ -1421,8 +1452,8 @@ func (z *PageCopies) marshal6Fields(b []byte) (o []byte, err error) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PageCopies) MarshalMsg(b []byte) ([]byte, error) {
 	switch {
-	case !isZero(z.HasFewHolders):
-		return z.marshal7Fields(b)
+	case !isZero(z.HasFewHolders), !isZero(z.IsDrained):
+		return z.marshal8Fields(b)
 	default:
 		return z.marshal6Fields(b)
 	}
@@ -1431,6 +1462,7 @@ func (z *PageCopies) MarshalMsg(b []byte) ([]byte, error) {
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *PageCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	setZero(&z.HasFewHolders)
+	setZero(&z.IsDrained)
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -1509,6 +1541,14 @@ func (z *PageCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDrained, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDrained")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1529,7 +1569,7 @@ func (z *PageCopies) Msgsize() (s int) {
 	} else {
 		s += z.Repair.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -34,8 +34,12 @@ func NewRemoval(status adminapi.ClusterStatus, lostShards []wire.ShardID) Remova
 	return removal
 }
 
-// HasCopies is the function HasCopies, except that a waived shard passes.
+// HasCopies is the function HasCopies, except that a waived shard passes, and that a drained shard needs
+// only a current count.
 func (removal Removal) HasCopies(shard adminapi.ShardStatus, copyCount int) bool {
+	if shard.Copies.IsDrained {
+		copyCount = 0
+	}
 	return removal.isWaived[shard.Shard] || HasCopies(removal.Status, shard, copyCount)
 }
 
