@@ -15,3 +15,18 @@
 
 **Open.** A group that is lost before that rotation cannot be reset. Neither can one that is lost with about half of its roster. `backup salvage` and a restore into a new cluster remain.
 `TestGroupThatIsLostDuringJoinsCanBeReset` is the expected failure.
+
+## A larger lease quorum, tried and rejected
+
+The argument holds only for a lease from half of the roster. The joins themselves take nothing away: the loss of 9 of 18 nodes is refused without them too.
+Later nodes cannot vote instead, because the separated ones do not know them. So the lease is the only rule that can give way.
+
+A prototype required two thirds of the roster for a lease. The fence then needed only that the nodes that do not confirm, plus k, are under two thirds of each roster.
+
+| Test | Result with the prototype |
+|---|---|
+| `TestGroupThatIsLostDuringJoinsCanBeReset` | The reset is accepted. |
+| `TestReadsOutlastTheLeaseWithHalfOfTheRosterOrTheSystemShard` | A read times out: without the system shard, half of the roster no longer serves. |
+| `TestOldDiskOfAConfirmingNodeGivesTheOldGroupNoLease` | It accepts the reset with 7 separated nodes, which the test expects to be refused. |
+
+That exchanges a refused reset for an outage of intact shards, which is the more common fault. It would also need a format gate, because a separated node of the previous release renews with half.
