@@ -1,11 +1,13 @@
 package rpc
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
@@ -233,4 +235,34 @@ func TestMaintenanceDoesNotPauseOnAVeryLongRoute(t *testing.T) {
 	if pause := n.client.maintenanceQueue.window.getPause(); pause != 0 {
 		t.Errorf("getPause is %v, expected 0", pause)
 	}
+}
+
+func TestSteadyJitterDoesNotFillTheQueueOfWrites(t *testing.T) {
+	// Each step sends the copies of one value of 25 KB to four holders.
+	const stepCount, step, messageCount = 3000, 10 * time.Millisecond, 4
+	measurePeakBacklog := func(latency simenv.Latency) (peakByteCount int) {
+		n := newBulkNetwork(t, 1e6)
+		n.Network.Conditions.Latency = latency
+		for endAt := n.Now() + time.Minute; n.Now() < endAt; {
+			n.measureRoundTrip()
+		}
+		for index := range stepCount {
+			n.sendBurst(wire.ClassWrite, messageCount)
+			// The window first has to grow.
+			if n.RunFor(step); index > stepCount/5 {
+				peakByteCount = max(peakByteCount, n.client.writeQueue.byteCount)
+			}
+			n.sent = nil
+		}
+		return peakByteCount
+	}
+	const limit = maxBulkByteCount * 3 / 4
+	if byteCount := measurePeakBacklog(simenv.Latency{Min: 90 * time.Millisecond, Max: 90 * time.Millisecond}); byteCount > limit {
+		t.Fatalf("%d bytes were queued without jitter, expected at most %d", byteCount, limit)
+	}
+	var violation error
+	if byteCount := measurePeakBacklog(simenv.Latency{Min: 60 * time.Millisecond, Max: 120 * time.Millisecond}); byteCount > limit {
+		violation = fmt.Errorf("%d bytes were queued at the same mean latency with jitter, expected at most %d", byteCount, limit)
+	}
+	knownbug.ExpectFailure(t, "bug-jitter-shrinks-write-window", violation)
 }

@@ -31,6 +31,7 @@ const (
 	//   - A leader has other members run its value offloads.
 	//   - The settings record the time of the last offboarding, before which no added node's key may have been created.
 	//   - Members forward the appends of their leader.
+	//   - A row records that no draining node holds its objects.
 	//   - A leader lowers the limit on unflushed records to its free memory, with Write.RecentLimit.
 	SafetyFormat = 8
 
