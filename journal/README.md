@@ -8,6 +8,8 @@ Recorded histories cover [watches, the feed and the upgrade under faults](indepe
 
 [The runs on busy links](busy-links.md) and [the checks of those changes](independent-check-17.md) follow these design decisions: [barrier budget](barrier-budget.md), [bulk window](bulk-window.md), [delegation limits](delegation-limits.md), [overload report](overload-report.md), [range spans](range-spans.md), [token lineage rule](token-lineage-rule.md), [value offload worker](value-offload-worker.md), [write fan out](write-fan-out.md), [write id horizon](write-id-horizon.md).
 
+[The checks of the fixes for memory, jobs, small clusters and clocks](independent-check-18.md) list what no test has run. [The race detector](race-detector.md) runs in CI.
+
 [Where the time goes](where-the-time-goes.md) divides the time of machines and reads at the full size, and [the handover of load](load-handover.md) keeps its generators on schedule.
 
 [The speed targets](speed-targets.md) has each target with its result and its limit. [Large machines](large-machines.md) and [the load ratio](load-ratio.md) trace two of the misses.
@@ -469,7 +471,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | `offboard` succeeded although an added node had its old key | fixed | [offboard-misses-added-node](bug-offboard-misses-added-node.md) |
 | `offboard` succeeded although a replacement node had its old key | fixed | [offboard-misses-replaced-node](bug-offboard-misses-replaced-node.md) |
 | A removed checkpoint returned after a power loss | fixed | [checkpoint-survives-removal](bug-checkpoint-survives-removal.md) |
-| After a backup, a repeated PUT without an ID gets 428 | open | [backup-refuses-repeated-put](bug-backup-refuses-repeated-put.md) |
+| After a backup, a repeated PUT without an ID gets 428 | fixed | [backup-refuses-repeated-put](bug-backup-refuses-repeated-put.md) |
 | A removal left all copies of a value in one zone | fixed | [removal-leaves-copies-in-one-zone](bug-removal-leaves-copies-in-one-zone.md) |
 | Two concurrent removals drained the last running nodes of a zone | fixed | [concurrent-removals-stop-writes](bug-concurrent-removals-stop-writes.md) |
 | `node remove` ignored a reserved stop | fixed | [removal-ignores-reserved-stop](bug-removal-ignores-reserved-stop.md) |
@@ -489,7 +491,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A distant member counts as inactive | fixed | [distant-member-counts-as-inactive](bug-distant-member-counts-as-inactive.md) |
 | Probing by packet loss finds a group that spans sites | fixed | [probing-across-sites](bug-probing-across-sites.md) |
 | Probing by a small delay finds a group | open | [probing-by-delay](bug-probing-by-delay.md) |
-| The health check on a node warns behind a load balancer | open | [check-on-node-behind-balancer](bug-check-on-node-behind-balancer.md) |
+| The health check on a node warns behind a load balancer | fixed | [check-on-node-behind-balancer](bug-check-on-node-behind-balancer.md) |
 | A part of another file made the next import of a file need `--reimport` | fixed | [unrelated-import-blocks-next-import](bug-unrelated-import-blocks-next-import.md) |
 | A node that was cut off reported its shards as down | fixed | [hot-shard-relays](hot-shard-relays.md#what-failed) |
 | A flood that moves between key ranges exceeds the load ratio | open, in whole or in part | [moving-hot-range](bug-moving-hot-range.md) |
@@ -504,7 +506,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | An added node's old key is accepted until it runs | fixed from format 8 on | [added-node-has-old-key](bug-added-node-has-old-key.md) |
 | Restarts on slow disks stop the rotation | open | [restarts-on-slow-disks-stop-rotation](bug-restarts-on-slow-disks-stop-rotation.md) |
 | A resolution at a token's quota fails other tokens' old writes | open | [resolution-fails-other-tokens-writes](bug-resolution-fails-other-tokens-writes.md) |
-| A dropped administrative request waits for its timeout | open | [dropped-admin-request-waits](bug-dropped-admin-request-waits.md) |
+| A dropped administrative request waits for its timeout | fixed | [dropped-admin-request-waits](bug-dropped-admin-request-waits.md) |
 | `status` named no cause for a shard without a lease | fixed | [missing-lease-has-no-diagnosis](bug-missing-lease-has-no-diagnosis.md) |
 | `cluster retire` accepted a successor that lacked writes | fixed | [retirement-loses-writes](bug-retirement-loses-writes.md) |
 | A node that missed the retirement served stale keys | fixed | [retired-cluster-serves-stale-keys](bug-retired-cluster-serves-stale-keys.md) |
@@ -538,7 +540,9 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A watch was current before an added key's state | fixed | [added-key-is-current](bug-added-key-is-current.md) |
 | A restore that added `--overwrite` restored nothing | fixed | [added-overwrite-restores-nothing](bug-added-overwrite-restores-nothing.md) |
 | One administrative request exceeded `memory_limit` | fixed | [admin-request-exceeds-memory-limit](bug-admin-request-exceeds-memory-limit.md) |
+| A restore counted its age from an ended job, or from a wrong clock | fixed | [age-of-ended-job](bug-age-of-ended-job.md) |
 | `ok-to-stop` counted damaged copies | fixed | [approval-counts-damaged-copies](bug-approval-counts-damaged-copies.md) |
+| The restore of a current archive was taken for that of its outdated copy | fixed | [archive-copy-is-same-job](bug-archive-copy-is-same-job.md) |
 | The newest state of an archive could be half of a restore | fixed | [archive-ends-during-restore](bug-archive-ends-during-restore.md) |
 | The archive stored clock readings unchecked, and pruned and restored by them | fixed | [archive-stores-wrong-times](bug-archive-stores-wrong-times.md) |
 | The archive deleted and claimed files on the evidence of its manifest alone | fixed | [archive-trusts-unverified-files](bug-archive-trusts-unverified-files.md) |
@@ -547,9 +551,11 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | One member with a bad link made a group count as probed | fixed | [bad-member-counts-as-probing](bug-bad-member-counts-as-probing.md) |
 | `shiftkv watch` stayed current while its output was blocked | fixed | [blocked-watch-output](bug-blocked-watch-output.md) |
 | A certificate error made a running node look stopped | fixed | [certificate-error-hides-running-node](bug-certificate-error-hides-running-node.md) |
+| `changes` did not sync the directory of its cursor | fixed | [changes-cursor-not-synced](bug-changes-cursor-not-synced.md) |
 | The cursor of `shiftkv changes` passed lines that no consumer got (partly open) | open | [changes-cursor-passes-output](bug-changes-cursor-passes-output.md) |
 | A client forgot its successor | fixed | [client-forgets-successor](bug-client-forgets-successor.md) |
 | Readers keep a shared link full | open | [clients-fill-shared-link](bug-clients-fill-shared-link.md) |
+| Behind a load balancer, clients stayed at one faulty node | fixed | [clients-stay-at-faulty-node](bug-clients-stay-at-faulty-node.md) |
 | One dead node and 2 s of skew blocked a replacement and an offboarding | fixed | [clock-skew-blocks-replacement](bug-clock-skew-blocks-replacement.md) |
 | One step of a clock stopped a cluster that had a node down | fixed | [clock-step-stops-cluster](bug-clock-step-stops-cluster.md) |
 | A successor that awaited the retirement could not restore a shard | fixed | [closed-successor-cannot-restore-shard](bug-closed-successor-cannot-restore-shard.md) |
@@ -560,18 +566,21 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A delayed first publication brings back a deleted manifest | open | [delayed-publication-undoes-deletion](bug-delayed-publication-undoes-deletion.md) |
 | A delayed request made a watch flap for 30 minutes | fixed | [delayed-watch-request-flaps](bug-delayed-watch-request-flaps.md) |
 | A read across sites made too few attempts | fixed | [distant-read-has-few-attempts](bug-distant-read-has-few-attempts.md) |
-| A shard waits for a waived node that runs | open | [diverged-node-blocks-recovery](bug-diverged-node-blocks-recovery.md) |
+| A shard waits for a waived node that runs | fixed | [diverged-node-blocks-recovery](bug-diverged-node-blocks-recovery.md) |
 | A backward step during the follower's downtime backdates changes | open | [downtime-step-backdates-changes](bug-downtime-step-backdates-changes.md) |
 | A drain could leave one copy | fixed | [drain-leaves-one-copy](bug-drain-leaves-one-copy.md) |
 | A duplicate ID made an import drop the real token | fixed | [duplicate-id-excludes-token](bug-duplicate-id-excludes-token.md) |
-| The earlier command line's offboarding revokes imported tokens | open | [earlier-command-line-revokes-imports](bug-earlier-command-line-revokes-imports.md) |
+| The earlier command line's offboarding revokes imported tokens | fixed | [earlier-command-line-revokes-imports](bug-earlier-command-line-revokes-imports.md) |
+| After the previous command line's offboarding, `node add` accepted an old key | fixed | [earlier-offboarding-sets-no-key-cutoff](bug-earlier-offboarding-sets-no-key-cutoff.md) |
 | The empty run of a repeated import decided later commands | fixed | [empty-run-selects-job](bug-empty-run-selects-job.md) |
 | An EventSource kept a deleted value | fixed | [event-source-keeps-deleted-value](bug-event-source-keeps-deleted-value.md) |
 | Excess writes fill the links, and reads miss | open | [excess-writes-fill-links](bug-excess-writes-fill-links.md) |
 | An ID was reported as expired before the first floor was lowered | fixed | [expired-id-below-first-floor](bug-expired-id-below-first-floor.md) |
 | The command that `offboard` printed hid a node's old key | fixed | [exposure-ends-incomplete-offboarding](bug-exposure-ends-incomplete-offboarding.md) |
 | Fast overwrites dropped a shard's whole feed | fixed | [fast-overwrites-expire-feed](bug-fast-overwrites-expire-feed.md) |
+| The change feed made no progress with large values on a slow link | fixed | [feed-stalls-on-slow-link](bug-feed-stalls-on-slow-link.md) |
 | Three nearly full disks cut the feed's retention | fixed | [few-low-disks-expire-feed](bug-few-low-disks-expire-feed.md) |
+| The final import omitted the creators of the previous release's provisional tokens | fixed | [final-import-omits-creators](bug-final-import-omits-creators.md) |
 | `import finish` checked no part with another token | fixed | [finish-by-another-token](bug-finish-by-another-token.md) |
 | `import finish` cannot see the parts of the previous release | open | [finish-misses-old-parts](bug-finish-misses-old-parts.md) |
 | A blocked log stopped the follower | fixed | [follower-blocked-by-log](bug-follower-blocked-by-log.md) |
@@ -583,46 +592,55 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | During a growth, one blocked added node stopped all shards | fixed | [growth-waits-for-every-witness](bug-growth-waits-for-every-witness.md) |
 | Each hedge of a write sent its value to every member again | fixed | [hedged-writes-repeat-values](bug-hedged-writes-repeat-values.md) |
 | A revocation by holder spared an indirectly imported token | fixed | [holder-revocation-misses-indirect-import](bug-holder-revocation-misses-indirect-import.md) |
-| A hung disk blocks `/metrics` | open | [hung-disk-blocks-metrics](bug-hung-disk-blocks-metrics.md) |
+| A hung disk blocks `/metrics` | fixed | [hung-disk-blocks-metrics](bug-hung-disk-blocks-metrics.md) |
 | A token import escaped an offboarding | fixed | [import-escapes-offboarding](bug-import-escapes-offboarding.md) |
+| An import of small values exceeded `memory_limit` | fixed | [import-exceeds-memory-limit](bug-import-exceeds-memory-limit.md) |
 | An import ignored revocations that were not recorded | fixed | [import-ignores-unrecorded-revocations](bug-import-ignores-unrecorded-revocations.md) |
+| An import ignored the previous release's revocation of a name with repeated spaces | fixed | [import-misses-earlier-spelling](bug-import-misses-earlier-spelling.md) |
 | An import waited for 5 minutes, and then failed with 410 | fixed | [import-misses-moved-horizon](bug-import-misses-moved-horizon.md) |
-| A concurrent import escapes a revocation within a nested prefix | open | [import-races-nested-prefix](bug-import-races-nested-prefix.md) |
+| A concurrent import escapes a revocation within a nested prefix | fixed | [import-races-nested-prefix](bug-import-races-nested-prefix.md) |
 | A revoked name made an import store nothing | fixed | [importer-name-excludes-every-token](bug-importer-name-excludes-every-token.md) |
 | An import looked complete without its keys | fixed | [incomplete-import-succeeds](bug-incomplete-import-succeeds.md) |
 | JavaScript reads failed behind Varnish and Apache | fixed | [javascript-reads-fail-behind-proxies](bug-javascript-reads-fail-behind-proxies.md) |
+| Steady jitter between sites slows writes, and at times refuses them | open | [jitter-shrinks-write-window](bug-jitter-shrinks-write-window.md) |
 | A command trusted a partial match of its job | fixed | [job-matched-too-early](bug-job-matched-too-early.md) |
 | A repetition trusted a missing or partial record | fixed | [job-without-evidence](bug-job-without-evidence.md) |
 | `--keep-created` excluded created tokens | fixed | [keep-created-excludes-created-tokens](bug-keep-created-excludes-created-tokens.md) |
 | A killed import of another token hid keys from the next | fixed | [killed-import-of-another-token](bug-killed-import-of-another-token.md) |
 | A late deletion could remove a refilled copy | fixed | [late-deletion-after-refill](bug-late-deletion-after-refill.md) |
 | A repeated PUT could delete every copy of its value | fixed | [late-release-deletes-value](bug-late-release-deletes-value.md) |
+| The public listener deadlocked at its connection limit | fixed | [listener-deadlocks-at-connection-limit](bug-listener-deadlocks-at-connection-limit.md) |
 | A slow local clock, or a restart after a backward step, backdated archived changes | fixed | [local-clock-backdates-changes](bug-local-clock-backdates-changes.md) |
 | A longer round trip stops rotations and fails writes | fixed | [longer-route-stops-rotation](bug-longer-route-stops-rotation.md) |
-| A lost disk leaves the feed's superseded values on the other disks | open | [lost-disk-leaks-feed-space](bug-lost-disk-leaks-feed-space.md) |
+| A lost disk leaves the feed's superseded values on the other disks | fixed | [lost-disk-leaks-feed-space](bug-lost-disk-leaks-feed-space.md) |
 | `node remove --lost-shard` failed at a node of the previous release | fixed | [lost-shard-removal-needs-upgraded-node](bug-lost-shard-removal-needs-upgraded-node.md) |
 | A malformed record broke revocations by ID | fixed | [malformed-ids-block-revocation](bug-malformed-ids-block-revocation.md) |
+| One slightly fast clock put `complete_until` after a missing write | open | [measurement-advances-complete-until](bug-measurement-advances-complete-until.md) |
 | Above 37 nodes, a minority of wrong clocks set the cluster time | fixed | [minority-of-clocks-sets-time](bug-minority-of-clocks-sets-time.md) |
 | A move replaced a load balancer's URL | fixed | [move-replaces-plain-urls](bug-move-replaces-plain-urls.md) |
 | `offboard` listed no decision for a node that was moved with `peer_addresses` | fixed | [moved-node-escapes-offboarding](bug-moved-node-escapes-offboarding.md) |
 | A new cursor omitted the changes of a shard that did not answer | fixed | [new-cursor-skips-shard](bug-new-cursor-skips-shard.md) |
 | Added nodes that have never run confirm an old group | open | [new-witnesses-confirm-old-group](bug-new-witnesses-confirm-old-group.md) |
+| A Node.js watch flapped at a round trip of 500 ms | fixed | [node-watch-flaps](bug-node-watch-flaps.md) |
 | A noticed overwrite of a doublewrite file lost the writes before it | fixed | [noticed-overwrite-loses-writes](bug-noticed-overwrite-loses-writes.md) |
 | Offboarding an importer revoked every imported token | fixed | [offboarding-importer-revokes-kept-tokens](bug-offboarding-importer-revokes-kept-tokens.md) |
-| `ok-to-stop` approves running nodes behind a broken link | open | [ok-to-stop-trusts-one-view](bug-ok-to-stop-trusts-one-view.md) |
+| `ok-to-stop` approves running nodes behind a broken link | fixed | [ok-to-stop-trusts-one-view](bug-ok-to-stop-trusts-one-view.md) |
 | A node was ready before its refill, and the feed's refill skipped what it could not reach | fixed | [old-disk-ready-before-refill](bug-old-disk-ready-before-refill.md) |
 | One address of its list captures a client | open | [one-address-captures-client](bug-one-address-captures-client.md) |
-| One token can take all room for late results | open | [one-token-takes-late-results](bug-one-token-takes-late-results.md) |
+| One token can take all room for late results | fixed | [one-token-takes-late-results](bug-one-token-takes-late-results.md) |
 | A one-way partition that leaves a shard running raises the load | fixed | [one-way-partition-raises-load](bug-one-way-partition-raises-load.md) |
 | An overwritten doublewrite file went unnoticed | fixed | [overwritten-doublewrite-file](bug-overwritten-doublewrite-file.md) |
 | Revoking one's own stolen ID spared what the thief had created | fixed | [own-earlier-id-spares-descendants](bug-own-earlier-id-spares-descendants.md) |
 | `shiftkv changes` lost a change after a partial line in a pipe | fixed | [partial-line-in-pipe](bug-partial-line-in-pipe.md) |
 | Plain imports displaced a token's only job | fixed | [plain-imports-displace-job](bug-plain-imports-displace-job.md) |
 | A proxy can turn a write into a different, valid one | open | [plain-write-behind-proxy](bug-plain-write-behind-proxy.md) |
-| The playbook does not start stopped nodes that a group needs | open | [playbook-never-starts-stopped-nodes](bug-playbook-never-starts-stopped-nodes.md) |
-| The playbook does not restart an unready node first | open | [playbook-skips-unready-node](bug-playbook-skips-unready-node.md) |
+| The playbook does not start stopped nodes that a group needs | fixed | [playbook-never-starts-stopped-nodes](bug-playbook-never-starts-stopped-nodes.md) |
+| The playbook does not restart an unready node first | fixed | [playbook-skips-unready-node](bug-playbook-skips-unready-node.md) |
+| The restore of a prefix kept the late keys of a killed import | fixed | [prefix-restore-keeps-import-keys](bug-prefix-restore-keeps-import-keys.md) |
 | A token with a prefix excluded another prefix's token from an import | fixed | [prefix-revocation-excludes-other-prefix](bug-prefix-revocation-excludes-other-prefix.md) |
 | A token with a prefix starved an import | fixed | [prefix-token-delays-import](bug-prefix-token-delays-import.md) |
+| The previous release's undo or restore of a prefix marks no job | open | [previous-rollback-marks-no-job](bug-previous-rollback-marks-no-job.md) |
+| A conditional write was saved unconditionally behind a proxy | fixed | [proxy-removes-condition](bug-proxy-removes-condition.md) |
 | A PUT with no length header stored an empty value | fixed | [put-without-length](bug-put-without-length.md) |
 | A Python client with plain URLs stayed slow after a move | fixed | [python-client-slow-after-move](bug-python-client-slow-after-move.md) |
 | Python's large transfers failed on slow links | fixed | [python-large-transfers](bug-python-large-transfers.md) |
@@ -631,6 +649,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Reads miss their latency targets at the onset of a block | open | [reads-miss-latency-targets](bug-reads-miss-latency-targets.md) |
 | The key removal kept a stolen key, and the shell recipe signed changed text | fixed | [recipes-accept-bad-input](bug-recipes-accept-bad-input.md) |
 | The recipes lost corrections, signed invalid JSON and refused a successor | fixed | [recipes-lose-corrections](bug-recipes-lose-corrections.md) |
+| The shell and PHP recipes could not publish with a large index | fixed | [recipes-time-out-on-large-index](bug-recipes-time-out-on-large-index.md) |
 | Refused actions filled the disk with audit entries | fixed | [refused-actions-fill-disk](bug-refused-actions-fill-disk.md) |
 | A removal took one timeout for the loss of the feed | fixed | [removal-drops-feed](bug-removal-drops-feed.md) |
 | `node remove --lost-shard` was irreversible before any loss was listed | fixed | [removal-precedes-its-losses](bug-removal-precedes-its-losses.md) |
@@ -639,10 +658,12 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A repeated `token import` spared tokens that it should have revoked | fixed | [repeated-import-spares-tokens](bug-repeated-import-spares-tokens.md) |
 | The final import refused a repeated `--revoked` | fixed | [repeated-keep-created-is-refused](bug-repeated-keep-created-is-refused.md) |
 | A repeated offboarding never ended | fixed | [repeated-offboarding-never-ends](bug-repeated-offboarding-never-ends.md) |
+| The repetition of a restore read an older state than its first run | fixed | [repeated-restore-reads-older-state](bug-repeated-restore-reads-older-state.md) |
 | A repeated undo did not save its missing record | fixed | [repeated-undo-without-record](bug-repeated-undo-without-record.md) |
-| A repeated small write without an ID rejects the relocation of its page | open | [repeated-write-rejects-relocation](bug-repeated-write-rejects-relocation.md) |
+| A repeated small write without an ID rejects the relocation of its page | fixed | [repeated-write-rejects-relocation](bug-repeated-write-rejects-relocation.md) |
 | Revoking a first token silently spared what it had created | fixed | [replaced-first-token-spares-descendants](bug-replaced-first-token-spares-descendants.md) |
-| A killed restore that another command ends is forgotten | open | [replaced-restore-is-forgotten](bug-replaced-restore-is-forgotten.md) |
+| A killed restore that another command ends is forgotten | fixed | [replaced-restore-is-forgotten](bug-replaced-restore-is-forgotten.md) |
+| The ID of a replacement missed what a later replacement had created | fixed | [replacement-id-lacks-lineage](bug-replacement-id-lacks-lineage.md) |
 | Requests without a token exceeded the memory limit | fixed | [requests-without-token-exceed-memory](bug-requests-without-token-exceed-memory.md) |
 | A reset lost writes that still existed, and said so only afterwards | fixed | [reset-acts-before-its-loss-is-known](bug-reset-acts-before-its-loss-is-known.md) |
 | A reset lost writes from long before the fault | open | [reset-loses-flushed-writes](bug-reset-loses-flushed-writes.md) |
@@ -652,18 +673,21 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A retired cluster resolved a write as failed that its successor saved | fixed | [retired-predecessor-fails-write-id](bug-retired-predecessor-fails-write-id.md) |
 | The retry budget starves reads at the onset of an attack | fixed | [retry-budget-starves-reads](bug-retry-budget-starves-reads.md) |
 | A returned predecessor serves old values | open | [returned-predecessor-serves](bug-returned-predecessor-serves.md) |
+| A node that had missed the finalization denied that jobs exist | fixed | [returning-node-hides-jobs](bug-returning-node-hides-jobs.md) |
 | A completed revocation was lost with a large zone | fixed | [revocation-lost-with-zone](bug-revocation-lost-with-zone.md) |
 | An abandoned revocation occupied a node's processors | fixed | [revocation-occupies-processors](bug-revocation-occupies-processors.md) |
 | `offboard --revoke-listed` spared tokens | fixed | [revoke-listed-spares-tokens](bug-revoke-listed-spares-tokens.md) |
-| `--revoked-holder` of an earlier importer loses the kept tokens | open | [revoked-holder-drops-kept-imports](bug-revoked-holder-drops-kept-imports.md) |
+| `--revoked-holder` of an earlier importer loses the kept tokens | fixed | [revoked-holder-drops-kept-imports](bug-revoked-holder-drops-kept-imports.md) |
 | `--revoked-holder` excluded tokens that the person never saw | fixed | [revoked-holder-excludes-replacement](bug-revoked-holder-excludes-replacement.md) |
+| A sudden rise of all round trips makes leaders refuse writes for seconds | open | [rise-of-all-routes-refuses-writes](bug-rise-of-all-routes-refuses-writes.md) |
 | The rollback counter missed old directories, and condemned intact ones | fixed | [rollback-counter-gaps](bug-rollback-counter-gaps.md) |
+| A repeated rollback exited with 0 after another import had changed its keys | fixed | [rollback-misses-import](bug-rollback-misses-import.md) |
 | A named import had only the prefixes of its first part | fixed | [rollback-misses-named-import](bug-rollback-misses-named-import.md) |
 | The rollback of a plain import was "already complete" | fixed | [rollback-misses-plain-import](bug-rollback-misses-plain-import.md) |
 | A rollback of another token's import exited with 0 | fixed | [rollback-of-another-token](bug-rollback-of-another-token.md) |
 | A running follower did not rebuild a damaged index | fixed | [running-follower-keeps-damaged-index](bug-running-follower-keeps-damaged-index.md) |
 | A salvage after a waiver omitted the horizon of write IDs | fixed | [salvage-omits-horizon](bug-salvage-omits-horizon.md) |
-| The scrubber omits IDENTITY, SYNCED and DOUBLEWRITE | open | [scrubber-omits-small-files](bug-scrubber-omits-small-files.md) |
+| The scrubber omits IDENTITY, SYNCED and DOUBLEWRITE | fixed | [scrubber-omits-small-files](bug-scrubber-omits-small-files.md) |
 | A second token's killed attempt blocked a job for both | fixed | [second-token-blocks-job](bug-second-token-blocks-job.md) |
 | A second undo recreated the first thief's value | fixed | [second-undo-recreates-forged-value](bug-second-undo-recreates-forged-value.md) |
 | A restore selected more than the operator meant | fixed | [selection-is-wider-than-meant](bug-selection-is-wider-than-meant.md) |
@@ -671,14 +695,19 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Slips in the input widened or destroyed an access | fixed | [slips-widen-or-destroy-access](bug-slips-widen-or-destroy-access.md) |
 | A restore from a slow clock closed the cluster, and failed | fixed | [slow-clock-fails-restore](bug-slow-clock-fails-restore.md) |
 | A slow clock kept a delayed watch current | fixed | [slow-clock-keeps-watch-current](bug-slow-clock-keeps-watch-current.md) |
-| A slow member that serves a hot key does not compact its log | open | [slow-member-never-compacts-log](bug-slow-member-never-compacts-log.md) |
+| A repetition with a slower clock was a new job | fixed | [slow-clock-restarts-job](bug-slow-clock-restarts-job.md) |
+| A slow member that serves a hot key does not compact its log | fixed | [slow-member-never-compacts-log](bug-slow-member-never-compacts-log.md) |
+| One slow node makes the other node of its site refuse writes | fixed | [slow-near-peer-throttles-writes](bug-slow-near-peer-throttles-writes.md) |
 | The slow period misses reads at a blocked node | open | [slow-period-misses-blocked-reads](bug-slow-period-misses-blocked-reads.md) |
+| The throttle of sockets made a node refuse distant readers | fixed | [socket-throttle-refuses-distant-readers](bug-socket-throttle-refuses-distant-readers.md) |
 | A brief stall makes `status --check` report a degraded shard | fixed | [stall-reports-degraded-shard](bug-stall-reports-degraded-shard.md) |
+| One client's unread responses throttled all followers of a node | fixed | [stalled-readers-throttle-followers](bug-stalled-readers-throttle-followers.md) |
 | A stalled HTTP/2 watch closed its connection | fixed | [stalled-stream-closes-connection](bug-stalled-stream-closes-connection.md) |
 | A batch and a finalization could take down more nodes than their limits | fixed | [stop-checks-exceed-their-limits](bug-stop-checks-exceed-their-limits.md) |
 | Two clusters of a succession disagreed on a write ID | fixed | [succession-disagrees-on-write-ids](bug-succession-disagrees-on-write-ids.md) |
 | A successor disagreed with its predecessor on a write ID from a fast clock | open | [succession-ignores-write-id-lead](bug-succession-ignores-write-id-lead.md) |
 | A successor reported a write as failed that its predecessor had saved | fixed | [successor-fails-saved-write](bug-successor-fails-saved-write.md) |
+| After a planned move, the repetition of an import erased writes | fixed | [successor-forgets-job](bug-successor-forgets-job.md) |
 | A successor refused valid token IDs and imports | fixed | [successor-refuses-valid-tokens](bug-successor-refuses-valid-tokens.md) |
 | Three ways revived a revoked token in a successor | fixed | [successor-revives-revoked-tokens](bug-successor-revives-revoked-tokens.md) |
 | A token with a prefix filled the catalog beyond `memory_limit` | open | [token-catalog-exceeds-memory-limit](bug-token-catalog-exceeds-memory-limit.md) |
@@ -686,9 +715,12 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | `getIfChanged` returned an unchanged item behind a proxy | fixed | [unchanged-item-behind-proxy](bug-unchanged-item-behind-proxy.md) |
 | Copies that no command listed could hide an old disk | fixed | [uncommitted-sequence-hides-old-disk](bug-uncommitted-sequence-hides-old-disk.md) |
 | A leader with an outdated time refused valid write IDs | fixed | [uncorrected-leader-refuses-writes](bug-uncorrected-leader-refuses-writes.md) |
+| With the previous release's follower, an undo omitted the writes of imported tokens | fixed | [undo-misses-imported-token](bug-undo-misses-imported-token.md) |
+| An undo of over 256 keys recorded only some of the forged changes | fixed | [undo-record-loses-hashes](bug-undo-record-loses-hashes.md) |
 | The record of an undo made later undos read old files | fixed | [undo-record-needs-old-files](bug-undo-record-needs-old-files.md) |
 | An undo with only later writes saved no record | fixed | [undo-without-record](bug-undo-without-record.md) |
 | An offboarding before the finalization was not recorded | fixed | [unfinalized-offboarding-is-forgotten](bug-unfinalized-offboarding-is-forgotten.md) |
+| Before the finalization, a repeated rollback exited with 0 after a complete import | fixed | [unfinalized-rollback-does-nothing](bug-unfinalized-rollback-does-nothing.md) |
 | A node without the cluster time decided by its own clock | fixed | [unmeasured-node-trusts-its-clock](bug-unmeasured-node-trusts-its-clock.md) |
 | Unreachable values of the change feed delay a refilling node's readiness | open | [unreachable-feed-delays-readiness](bug-unreachable-feed-delays-readiness.md) |
 | An edited token file added a token to a successor | fixed | [unsigned-token-files](bug-unsigned-token-files.md) |
@@ -699,4 +731,5 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | No client can write for 5 minutes after a waiver of the system shard | open | [waiver-stops-clients-writes](bug-waiver-stops-clients-writes.md) |
 | A watch fetched values that its follower had | fixed | [watch-fetches-known-values](bug-watch-fetches-known-values.md) |
 | A watch keeps a value that a waiver has lost | open | [watch-keeps-lost-value](bug-watch-keeps-lost-value.md) |
+| 32 watch streams block a browser's other requests at one HTTP/2 URL | open | [watches-fill-http2-connection](bug-watches-fill-http2-connection.md) |
 | One wrong clock deleted the feed's values | fixed | [wrong-clock-deletes-feed-values](bug-wrong-clock-deletes-feed-values.md) |

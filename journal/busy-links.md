@@ -40,6 +40,24 @@ All 17 runs were valid, passed, and missed no read. That is fewer than ten of ea
 | control | 541; 542; 543; 544; 561; 562; 563; 564 | 113; 112; 120; 115; 109; 116; 115; 112 | 1139; 958; 1442; 1008; 1122; 946; 1024; 1012 |
 | slow links | 581; 582; 583 | 89; 91; 89 | 1057; 1065; 1065 |
 
+## After the fixes for memory, jobs and longer routes
+
+**The storm script missed reads again, in 2 of 8 valid runs.** These ran seven or eight at a time on one 32-core virtual machine, whose host took 2.6% in a run just before.
+
+| Program | Kind | Seeds | Runs with misses of A1 |
+|---|---|---|---|
+| The commit "Record why a larger lease quorum does not fix resets after joins" | storm | 831 to 834; 831, 841 to 843 | 2 of 8: 575 reads on seed 831, which passed when repeated, and 1,986 on seed 842 |
+| The same | control | 835 to 837 | 0 of 3 |
+| The same | slow links | 10311, 10312 | 0 of 2 |
+| The same without [the rule for local peers](bug-longer-route-stops-rotation.md) | storm | 831, 842, 851 to 856, 861 to 868 | 3 of 16: 4,035, 28 and 375 reads |
+| 823e91b0 | storm | 831, 841 to 843 | 0 of 4 |
+
+In the three whose tables I read, the links' queues filled for 10 to 20 s, and then emptied by themselves. **Wrong guess: that the rule for local peers caused it.** The rule stays.
+These runs are too few to tell another change from a stall of the machine. The next candidate is [the admission beside a blocked key](bug-blocked-key-fills-read-limit.md), which allows a shard more reads in progress.
+
+On another machine, whose virtual processors waited 580 to 840 s for their host in each round, cfe75e43 passed four runs of slow links. Two that shared the worst round missed 51,962 and 57,246 reads, and twelve runs of the script were inconclusive.
+There, `insider` missed no read in three runs, with medians of 14.0, 14.1 and 10.7 ms, of which the second was invalid. 823e91b0 had 11.2 and 10.8 ms, and missed 188,081 reads in an invalid run with a wait of 1,294 s.
+
 ## What stands in the way of the other targets
 
 | Target | Result | Obstacle, and its measurement |
