@@ -402,7 +402,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A late duplicate of a part left its start for the next import | fixed | [late-part-revives-old-start](bug-late-part-revives-old-start.md) |
 | Long Unicode names made `offboard` time out | fixed | [long-names-block-offboard](bug-long-names-block-offboard.md) |
 | On a slow uplink, concurrent writes failed because of their own hedges | fixed | [medium-upload-hedges-starve-writes](bug-medium-upload-hedges-starve-writes.md) |
-| An approved stop left a group no member in a second zone | open, in whole or in part | [ok-to-stop-ignores-group-zones](bug-ok-to-stop-ignores-group-zones.md) |
+| An approved stop left a group no member in a second zone | fixed | [ok-to-stop-ignores-group-zones](bug-ok-to-stop-ignores-group-zones.md) |
 | A probe that another node answered misled two safety checks | fixed | [probe-answered-by-other-node](bug-probe-answered-by-other-node.md) |
 | Behind a load balancer, probes kept two lost uploads until the timeout | open, in whole or in part | [probes-keep-lost-uploads](bug-probes-keep-lost-uploads.md) |
 | A rate-limited import uploaded its file 150 times | fixed | [rate-limited-import-resends-bodies](bug-rate-limited-import-resends-bodies.md) |
@@ -422,7 +422,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | `relocation start --wait` succeeded although a clock step had hidden the data | fixed | [relocation-wait-trusts-times](bug-relocation-wait-trusts-times.md) |
 | A joined node refused its data directory from before its first start | fixed | [unopened-directory-refused](bug-unopened-directory-refused.md) |
 | An election after a backward clock step delays the periodic scan | open, in whole or in part | [election-delays-scan](bug-election-delays-scan.md) |
-| A refill of small values needs peer TCP | open, in whole or in part | [large-inventory-needs-tcp](bug-large-inventory-needs-tcp.md) |
+| A refill of small values needs peer TCP | fixed | [large-inventory-needs-tcp](bug-large-inventory-needs-tcp.md) |
 | A restart after a refill forgot the ranges to repeat | fixed | [restart-forgets-refill-repeat](bug-restart-forgets-refill-repeat.md) |
 | Reads of a lost shard spend the retries of other reads | fixed | [lost-shard-spends-retries](bug-lost-shard-spends-retries.md) |
 | A throttled read does not hedge | open, in whole or in part | [throttled-read-does-not-hedge](bug-throttled-read-does-not-hedge.md) |
