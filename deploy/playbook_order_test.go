@@ -52,7 +52,7 @@ shiftkv_restart_command=echo {{ ansible_play_hosts_all | sort | join(',') }} >>"
 // runUpgradeUntilFirstEvent returns "refused" if stopObstacle ended the playbook, and otherwise the hosts among which
 // it chose its first restart.
 func runUpgradeUntilFirstEvent(t *testing.T, health []adminapi.NodeHealth, hosts, stopObstacle string) string {
-	event, output := runStubUpgrade(t, health, hosts, stopObstacle, func(string) {})
+	event, output := runStubUpgrade(t, health, "localhost,"+hosts, stopObstacle, func(string) {})
 	if event == "" {
 		t.Fatalf("ansible-playbook ended before a refusal or restart:\n%s", output)
 	}
@@ -87,7 +87,7 @@ func runStubUpgrade(t *testing.T, health []adminapi.NodeHealth, hosts, stopObsta
 	inventoryPath, eventsPath := filepath.Join(directory, "inventory.ini"), filepath.Join(directory, "events")
 	requireNoError(t, os.WriteFile(inventoryPath, []byte(stubInventory), 0o600))
 
-	command := exec.Command("ansible-playbook", "upgrade.yaml", "-i", inventoryPath, "--limit", "localhost,"+hosts, "-e", "shiftkv_program="+directory+"/shiftkv", "-e", "shiftkv_command="+directory+"/shiftkv")
+	command := exec.Command("ansible-playbook", "upgrade.yaml", "-i", inventoryPath, "--limit", hosts, "-e", "shiftkv_program="+directory+"/shiftkv", "-e", "shiftkv_command="+directory+"/shiftkv")
 	command.Dir = "ansible"
 	command.Env = append(os.Environ(), "LC_ALL=C.UTF-8", "ANSIBLE_HOME="+directory, "ANSIBLE_REMOTE_TMP="+directory,
 		"STATUS="+string(status), "ROSTER="+string(roster), "STOP_OBSTACLE="+stopObstacle, "EVENTS_FILE="+eventsPath)
@@ -143,7 +143,7 @@ func TestPlaybookRestartsAnUnreadyNodeFirst(t *testing.T) {
 func TestPlaybookStartsOnlyUnlockedNodesWhileTheClusterDoesNotAnswer(t *testing.T) {
 	t.Parallel()
 	for isLocked, expected := range map[bool]string{false: "node4", true: ""} {
-		event, output := runStubUpgrade(t, listHealthyNodes(), "node4", "an obstacle", func(directory string) {
+		event, output := runStubUpgrade(t, listHealthyNodes(), "localhost,node4", "an obstacle", func(directory string) {
 			requireNoError(t, os.WriteFile(filepath.Join(directory, "unavailable"), nil, 0o600))
 			requireNoError(t, os.Mkdir(filepath.Join(directory, "node4", "pebble"), 0o700))
 			lock, err := vfs.Default.Lock(filepath.Join(directory, "node4", "pebble", "LOCK"))
@@ -165,12 +165,20 @@ func TestPlaybookStartsANodeWithoutAnIdentityOnlyIfOneIsUnreachable(t *testing.T
 	for isReachable, expected := range map[bool]string{false: "node4", true: ""} {
 		health := listHealthyNodes()
 		health[4].IsReachable = isReachable
-		event, output := runStubUpgrade(t, health, "node4", "an obstacle", func(directory string) {
+		event, output := runStubUpgrade(t, health, "localhost,node4", "an obstacle", func(directory string) {
 			requireNoError(t, os.Remove(filepath.Join(directory, "node4", "IDENTITY")))
 			requireNoError(t, os.WriteFile(filepath.Join(directory, "no-system-shard"), nil, 0o600))
 		})
 		if event != expected {
 			t.Errorf("isReachable=%t: got the event %q, expected %q:\n%s", isReachable, event, expected, output)
 		}
+	}
+}
+
+func TestPlaybookStartsNoNodeIfItsLimitSkipsTheRequestForTheStatus(t *testing.T) {
+	t.Parallel()
+	event, output := runStubUpgrade(t, listHealthyNodes(), "node4", "an obstacle", func(string) {})
+	if event != "" || !strings.Contains(string(output), "Add localhost to --limit") {
+		t.Errorf("got the event %q, expected none, and a message on --limit:\n%s", event, output)
 	}
 }

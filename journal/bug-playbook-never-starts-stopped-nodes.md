@@ -9,6 +9,9 @@
 **Fix.** A node starts without an approval if its host has no process and its peers do not reach it. Both are required, so a wrong `shiftkv_pid_command` restarts no serving node.
 Approving every unreachable node was rejected, because it would worsen [another bug](bug-ok-to-stop-trusts-one-view.md).
 
+**A regression of that fix,** found by an independent test of it: `--limit` without `localhost` skipped the request for the status, so the playbook installed a program on a stopped node before any check.
+It now refuses such a limit (`TestPlaybookStartsNoNodeIfItsLimitSkipsTheRequestForTheStatus`).
+
 **Tests.** `TestPlaybookStartsStoppedNodesThatAGroupNeeds` and `TestPlaybookRestartsNoReachableNodeWithoutAnApproval` run the playbook with a stub command line.
 
 ## Without a cluster, or without a data directory

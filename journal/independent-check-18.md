@@ -1,7 +1,7 @@
 # The checks of the fixes for memory, jobs, small clusters and clocks
 
-Independent tests ran unchanged programs as separate processes: three at 823e91b0, and five after the fixes. [The index](README.md#finds-since-baf784b5) has their finds.
-[The patch](independent-check-18.patch) adds their scripts to those of [the earlier checks](independent-check-17.md). They take the program from `SHIFTKV`, and have not run from the patch's directories.
+Independent tests ran unchanged programs as separate processes: three at 823e91b0, and six after the fixes. [The index](README.md#finds-since-baf784b5) has their finds.
+[The patch](independent-check-18.patch) adds the scripts of all but the last to those of [the earlier checks](independent-check-17.md). They take the program from `SHIFTKV`, and have not run from the patch's directories.
 
 | Part | Finds | Caused by these fixes | What passed |
 |---|---|---|---|
@@ -13,10 +13,11 @@ Independent tests ran unchanged programs as separate processes: three at 823e91b
 | Jobs and tokens | 5 | 1 | 120 repetitions of interrupted imports across two moves |
 | The listener | 3 | 3 | curl, browsers, nginx and haproxy on slow links |
 | Longer routes, and the upgrade again | 2 | 1 | Five recorded upgrades with a rollback, two of them at a8915a61 |
+| Removals, tombstones and the playbook, at fb064c7c | 1 | 1 | 34 removals on 7 to 11 nodes with absences and cancelled drains. Six more checks found a shard unavailable, probably because they killed a minority just after a return. |
 
 No recorded history had a lost write or a stale read. Two with wrong clocks had [a `complete_until` after a missing write](bug-measurement-advances-complete-until.md): one at 823e91b0, and one during a rollback, which is attributed to the release's nodes without a control.
 
-**No independent test has run** [the removal beside a lost value](bug-small-cluster-stops-rotating.md), the playbook's start without a cluster, the compaction of tombstones in a small catalog, the eviction of future results,
+**No independent test has run** [the removal beside a lost value](bug-small-cluster-stops-rotating.md), which needs about 36 nodes, the eviction of future results,
 the fix for a paused waived node, the admission beside a blocked key, the shards' share of memory after its correction, the prefix `conditional-`, or the feed's window on slow links. Those that answer a find pass its script.
 
 ## Failures of CI

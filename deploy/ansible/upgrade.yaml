@@ -12,6 +12,10 @@
         fail_msg: Pass -e shiftkv_program=PATH, with the absolute path of the shiftkv program to install.
         quiet: true
 
+    - name: Record that this play has run
+      ansible.builtin.set_fact:
+        has_requested_state: true
+
     - name: Read the state, if the cluster answers
       block:
         - name: Read the state
@@ -26,6 +30,12 @@
   gather_facts: false
   vars_files: [defaults.yaml]
   tasks:
+    - name: Require the first play, whose absence would look like a cluster that does not answer
+      ansible.builtin.assert:
+        that: hostvars.localhost.has_requested_state is defined
+        fail_msg: Add localhost to --limit, because the state of the cluster is read there.
+        quiet: true
+
     - name: Copy the program beside the installed one
       ansible.builtin.copy:
         src: "{{ shiftkv_program }}"
