@@ -53,7 +53,8 @@ All 17 runs were valid, passed, and missed no read. That is fewer than ten of ea
 | 823e91b0 | storm | 831, 841 to 843 | 0 of 4 |
 
 In the three whose tables I read, the links' queues filled for 10 to 20 s, and then emptied by themselves. **Wrong guess: that the rule for local peers caused it.** The rule stays.
-These runs are too few to tell another change from a stall of the machine. The next candidate is [the admission beside a blocked key](bug-blocked-key-fills-read-limit.md), which allows a shard more reads in progress.
+**The earlier code has it too.** In alternating rounds of eight on a second machine, 823e91b0 missed 2,312 reads in 1 of 16 valid runs (seed 13858), and fb064c7c 1,583 in 1 of 24 (seed 6762). Another 24 runs were invalid.
+So ten passes in a row do not show that the storm has ended. What starts these, such as a stall of the machine or a rotation, is not traced.
 
 On another machine, whose virtual processors waited 580 to 840 s for their host in each round, cfe75e43 passed four runs of slow links. Two that shared the worst round missed 51,962 and 57,246 reads, and twelve runs of the script were inconclusive.
 There, `insider` missed no read in three runs, with medians of 14.0, 14.1 and 10.7 ms, of which the second was invalid. 823e91b0 had 11.2 and 10.8 ms, and missed 188,081 reads in an invalid run with a wait of 1,294 s.
