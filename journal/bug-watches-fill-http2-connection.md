@@ -1,11 +1,18 @@
-# 32 watch streams block a browser's other requests at one HTTP/2 URL
+# 32 watch streams blocked a browser's other requests at one HTTP/2 URL
 
-Open. **Found by** an independent test of the clients, `watch_streams_block_http2_requests`.
+**Found by** an independent test of the clients, `watch_streams_block_http2_requests`.
 
-**Symptom.** Through a TCP load balancer, a page with a watch of 1,100 keys stays `disconnected`, and its reads and writes time out. 900 keys work.
+**Symptom.** Through a TCP load balancer, a page with a watch of 1,100 keys stayed `disconnected`, and its reads and writes timed out. 900 keys worked.
 
 **Cause.** A node allows 32 streams on a connection, and a browser waits for a free one instead of opening another connection. A stream follows 32 keys.
 
-**Why it is open.** A higher limit only moves the threshold, and multiplies [the streams that a flood can open before their admission](bug-http2-streams-exceed-memory-limit.md). That was not measured, so it was not tried. Several URLs, or a proxy that ends HTTP/2 itself, should avoid it (not run).
+**Fix.** The response that gives a connection's last stream to a watch also sends GOAWAY. The client keeps its open streams, and connects again for its other requests.
 
-**Test.** `TestReadIsAnsweredBesideManyWatchesOfOneHTTP2Connection` is the expected failure.
+| Option | Result |
+|---|---|
+| A higher limit | Not built. It only moves the threshold, and the connection's window could no longer be the sum of its streams' windows. |
+| GOAWAY while some streams are still free | Not built. It would change the behaviour of connections that work today. |
+
+**Cost.** Such a page has one more connection for each 32 streams. Beside 31 watches, a browser's other requests still take turns on one stream.
+
+**Test.** `TestHTTP2ConnectionThatIsFullOfWatchesRedirectsOtherRequests`. It replaces an expected failure that forbade a second connection, and uses a client that waits for a stream as a browser does.

@@ -123,6 +123,7 @@ func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest
 		}
 	}
 	if source := adapter.serveRequest(writer, httpRequest, connection); source != nil {
+		defer connection.eventResponseCount.Add(-1)
 		// The stream has a timeout for each write. An error means that it is closed already.
 		controller := http.NewResponseController(writer)
 		_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
@@ -168,7 +169,10 @@ func (adapter *netHTTPAdapter) serveRequest(writer http.ResponseWriter, httpRequ
 		connection.hasUnreadInput.Store(true)
 		headers.Set("Connection", "close")
 	}
-	if response.ClosesConnection {
+	// A browser waits for a free HTTP/2 stream instead of connecting again, and an event stream does not end. After a GOAWAY
+	// frame, it keeps the open streams and sends its other requests on a new connection.
+	hasOnlyEventStreams := response.Events != nil && connection.eventResponseCount.Add(1) >= maxStreamsPerConnection
+	if response.ClosesConnection || hasOnlyEventStreams {
 		headers.Set("Connection", "close")
 	}
 	writer.WriteHeader(response.Status)

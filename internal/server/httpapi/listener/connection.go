@@ -61,8 +61,8 @@ type Connection struct {
 
 	// sendCount counts the writes in progress, to the socket or to an HTTP/2 stream.
 	requestCount, sendCount atomic.Int32
-	// eventStreamCount is not part of requestCount.
-	eventStreamCount atomic.Int32
+	// eventStreamCount is not part of requestCount. eventResponseCount includes each event stream of net/http from before its header.
+	eventStreamCount, eventResponseCount atomic.Int32
 	// unfinishedResponseCount counts the HTTP/2 responses whose handlers are about to return, after which net/http writes again.
 	unfinishedResponseCount atomic.Int32
 	// unhandledStreamCount counts the HTTP/2 streams that have not reached the handler, and may never do so.

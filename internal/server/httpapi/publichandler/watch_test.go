@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/apitest"
@@ -319,23 +318,35 @@ func TestIdleWatchHasNoGoroutine(t *testing.T) {
 	}
 }
 
-// A browser waits for a free stream, and opens no second connection.
-func TestReadIsAnsweredBesideManyWatchesOfOneHTTP2Connection(t *testing.T) {
-	const watchCount = 32
+func TestHTTP2ConnectionThatIsFullOfWatchesRedirectsOtherRequests(t *testing.T) {
+	const streamLimit = 32
 	f := startFixture(t, fixtureConfig{TLS: apitest.WriteCertificate(t, t.TempDir())})
-	for range watchCount {
+	// Like a browser, this transport waits for a free stream instead of opening another connection.
+	f.Transport.HTTP2 = &http.HTTP2Config{StrictMaxConcurrentRequests: true}
+	isReadOnNewConnection := func() (isNew bool) {
+		ctx, cancel := context.WithTimeout(t.Context(), apitest.Timeout)
+		defer cancel()
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { isNew = !info.Reused }})
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.BaseURL+"/v1/kv/a", nil)
+		apitest.RequireNoError(t, err)
+		response, err := f.Transport.RoundTrip(request)
+		apitest.RequireNoError(t, err)
+		apitest.RequireNoError(t, response.Body.Close())
+		return isNew
+	}
+	firstWatch := f.openWatch("key=a")
+	for range streamLimit - 2 {
 		f.openWatch("key=a")
 	}
-	var violation error
-	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		if !info.Reused {
-			violation = fmt.Errorf("a read beside %d watches needed a second connection", watchCount)
-		}
-	}})
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.BaseURL+"/v1/kv/a", nil)
-	apitest.RequireNoError(t, err)
-	response, err := f.Transport.RoundTrip(request)
-	apitest.RequireNoError(t, err)
-	apitest.RequireNoError(t, response.Body.Close())
-	knownbug.ExpectFailure(t, "bug-watches-fill-http2-connection", violation)
+	if isReadOnNewConnection() {
+		t.Error("a read needed a second connection although the first had a free stream")
+	}
+	f.openWatch("key=a")
+	if !isReadOnNewConnection() {
+		t.Errorf("a read shared a connection with %d watches", streamLimit)
+	}
+	firstWatch.sendChange(0, 7, "value")
+	if name, _ := firstWatch.readEvent(); name != "change" {
+		t.Errorf("the first watch got the event %s, expected change", name)
+	}
 }
