@@ -133,6 +133,29 @@ func TestCompleteUntilOmitsTheErrorOfAMeasurement(t *testing.T) {
 	}
 }
 
+// The other follower is down, so no measurement succeeds once the leader's clock is 1 s ahead.
+func TestCompleteUntilOmitsTheSlewOfTheLeadersClock(t *testing.T) {
+	config := newFeedConfig()
+	config.NodeCount, config.Tuning.GroupSize = 3, 0
+	f := startFixture(t, config)
+	consumer, fast, followers := f.startConsumer(), f.getLeader(), f.getFollowers()
+	f.Crash(followers[1])
+	for range 600 {
+		f.RunFor(100 * time.Millisecond)
+		f.GetMachine(fast).SlewClocks(100 * time.Millisecond / 12)
+	}
+	for range 10 {
+		f.saveVia(fast, f.NewPut(0, 4<<10))
+	}
+	consumer.MaxSize = 8 << 10
+	for isCaughtUp := false; !isCaughtUp; {
+		var err error
+		isCaughtUp, err = consumer.Read(fast)
+		completeUntil, now := consumer.GetCursor(dataShard).CompleteUntil, wire.NewTimestamp(f.GetWallTime())
+		f.require(err == nil && completeUntil <= now, "at %d, the read returned %t and %v, and is complete until %d", now, isCaughtUp, err, completeUntil)
+	}
+}
+
 // startUnmeasuredLeader returns 5 nodes, of which one is down and two have a clock that is offset. One of those leads,
 // without the cluster time. The other result is a node with a correct clock.
 func startUnmeasuredLeader(t *testing.T, offset time.Duration) (_ *fixture, correct wire.NodeID) {

@@ -84,7 +84,7 @@ func (t *Tracker) MeasureClusterTime(done func(wire.Timestamp, error)) {
 			if hasResult && !t.isMeasured {
 				t.setOrigin(origin, s)
 			}
-			finish(hasResult && isWithin(origin, t.origin, maxSpread))
+			finish(hasResult && isWithin(origin, t.getOrigin(), maxSpread))
 		})
 	})
 }
@@ -142,6 +142,8 @@ type sample struct {
 	// origins has the origin of each reply, and readings the range that its round trip allows.
 	origins  []wire.Timestamp
 	readings []interval
+	// startedAt and startSlew are the results of Now and GetSlew before the first request.
+	startedAt, startSlew time.Duration
 }
 
 func (s *sample) hasMajorityReplied() bool {
@@ -150,6 +152,7 @@ func (s *sample) hasMajorityReplied() bool {
 
 // readSample returns the origin that the wall clocks of s determine before the timeout.
 func (t *Tracker) readSample(s *sample, timeout time.Duration, done func(origin wire.Timestamp, hasResult bool)) {
+	s.startedAt, s.startSlew = t.clock.Now(), t.clock.GetSlew()
 	t.peers.ReadClocks(s.nodes, timeout, func(wallTime wire.Timestamp, readAt, roundTrip time.Duration) bool {
 		origin := wallTime.Add(-readAt)
 		position, _ := slices.BinarySearch(s.origins, origin)

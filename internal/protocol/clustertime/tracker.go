@@ -21,8 +21,8 @@ const (
 	maxClockError = 500 * time.Millisecond
 	// maxApproximateError is the largest error of a time that HasApproximateTime accepts.
 	maxApproximateError = 2 * time.Minute
-	// GetEarliestTimestamp allows a monotonic clock to gain 1/maxDriftDivisor on the others, twice the greatest slew of ntpd.
-	maxDriftDivisor = 1000
+	// A hardware clock's rate is wrong by at most 1/hardwareDriftDivisor, which is the 500 ppm that NTP assumes.
+	hardwareDriftDivisor = 2000
 	// unmeasuredMillisecond marks a result of GetChangeTime within its second, so that no format has to change.
 	unmeasuredMillisecond = 999
 )
@@ -30,7 +30,7 @@ const (
 // Tracker is one process's estimate of the cluster time.
 //
 // It stores each measurement as an origin, the cluster time at monotonic time zero, so a step of the local wall clock
-// has no effect on the estimate. After a failed measurement, the last successful one stays in effect.
+// has no effect on the estimate. Neither has a slew, which getOrigin subtracts. After a failed measurement, the last successful one stays in effect.
 type Tracker struct {
 	clock  env.Clock
 	random *rand.Rand
@@ -40,9 +40,10 @@ type Tracker struct {
 	isMeasured bool
 	// origin is the result of the last measurement, and leastOrigin the least result of any.
 	origin, leastOrigin wire.Timestamp
-	// earliestOrigin is the lower bound of the last measurement, including the error of its round trips. measuredAt is its monotonic time.
+	// earliestOrigin is the lower bound of the last measurement, including the error of its round trips.
 	earliestOrigin wire.Timestamp
-	measuredAt     time.Duration
+	// measuredAt and measuredSlew are the results of Now and GetSlew at the start of that measurement.
+	measuredAt, measuredSlew time.Duration
 	// steppedBackAt is the monotonic time of the first measurement, or of the last one that found a backward step.
 	steppedBackAt time.Duration
 	// confirmedOrigin is the last result of a conclusive sample.
@@ -91,7 +92,7 @@ func (t *Tracker) GetUnverifiedTimestamp() wire.Timestamp {
 		return min(max(local, bounds.Lower), bounds.Upper)
 	}
 	if t.exceedsClockError(local) {
-		return t.origin.Add(t.clock.Now())
+		return t.getOrigin().Add(t.clock.Now())
 	}
 	return local
 }
@@ -128,8 +129,9 @@ func (t *Tracker) GetRecordedTime() wire.Timestamp {
 // It returns zero while HasClusterTime is false.
 func (t *Tracker) GetEarliestTimestamp() wire.Timestamp {
 	now, _ := t.GetClusterTime()
-	maxDrift := (t.clock.Now() - t.measuredAt) / maxDriftDivisor
-	return min(now, t.earliestOrigin.Add(t.clock.Now()-maxDrift))
+	// The monotonic clock without its excess slew can lead the hardware's, and that can lead a correct clock.
+	maxLead := max(0, t.getExcessSlew()) + 2*t.getMaxHardwareDrift()
+	return min(now, t.earliestOrigin.Add(t.clock.Now()-maxLead))
 }
 
 // GetChangeTime is GetRecordedTime for the change feed. Without a measurement, it rounds up to unmeasuredMillisecond.
@@ -174,6 +176,20 @@ func (t *Tracker) GetPlacementTime(notBefore wire.Timestamp) wire.Timestamp {
 // GetClockError returns how far the wall clock is ahead of the cluster time, or zero while HasClusterTime is false.
 func (t *Tracker) GetClockError() time.Duration { return t.computeClockError(t.GetLocalTimestamp()) }
 
+// getOrigin returns origin for the monotonic clock as it is now.
+func (t *Tracker) getOrigin() wire.Timestamp { return t.origin.Add(-t.getExcessSlew()) }
+
+// getExcessSlew returns the slew since the last measurement that no drift of the hardware's clock explains. The rest
+// corrects that drift, and so keeps the cluster time accurate while measurements fail.
+func (t *Tracker) getExcessSlew() time.Duration {
+	slew, maxDrift := t.clock.GetSlew()-t.measuredSlew, t.getMaxHardwareDrift()
+	return slew - min(max(slew, -maxDrift), maxDrift)
+}
+
+func (t *Tracker) getMaxHardwareDrift() time.Duration {
+	return (t.clock.Now() - t.measuredAt) / hardwareDriftDivisor
+}
+
 func (t *Tracker) exceedsClockError(local wire.Timestamp) bool {
 	return t.computeClockError(local).Abs() > maxClockError
 }
@@ -182,7 +198,7 @@ func (t *Tracker) computeClockError(local wire.Timestamp) time.Duration {
 	if !t.isMeasured {
 		return 0
 	}
-	return local.ToTime().Sub(t.origin.Add(t.clock.Now()).ToTime())
+	return local.ToTime().Sub(t.getOrigin().Add(t.clock.Now()).ToTime())
 }
 
 // narrowOriginBounds intersects the ranges of the samples. One that contradicts the earlier ones follows a step of the clocks.
@@ -195,12 +211,12 @@ func (t *Tracker) narrowOriginBounds(bounds interval) {
 
 // setOrigin adopts the result of s.
 func (t *Tracker) setOrigin(origin wire.Timestamp, s *sample) {
-	if !t.isMeasured || origin < t.origin.Add(-wire.MaxClockSkew) {
+	if !t.isMeasured || origin < t.getOrigin().Add(-wire.MaxClockSkew) {
 		t.steppedBackAt = t.clock.Now()
 	}
 	t.isMeasured, t.origin, t.leastOrigin = true, origin, min(origin, cmp.Or(t.leastOrigin, origin))
 	lowers, uppers := sortBounds(s.readings)
-	t.earliestOrigin, t.measuredAt = lowers[len(lowers)-s.quorum], t.clock.Now()
+	t.earliestOrigin, t.measuredAt, t.measuredSlew = lowers[len(lowers)-s.quorum], s.startedAt, s.startSlew
 	t.alignSlots(lowers, uppers)
 	clockError := t.GetClockError()
 	isSkewed := clockError.Abs() > wire.MaxClockSkew

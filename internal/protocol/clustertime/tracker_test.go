@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -22,8 +21,10 @@ type stoppedCluster struct {
 	env.Clock
 	// offsets has the difference of each reachable node's wall clock from testTime.
 	offsets []time.Duration
+	slew    time.Duration
 }
 
+func (c *stoppedCluster) GetSlew() time.Duration                 { return c.slew }
 func (*stoppedCluster) Now() time.Duration                       { return time.Hour }
 func (c *stoppedCluster) GetWallTime() time.Time                 { return testTime.Add(c.offsets[0]).ToTime() }
 func (*stoppedCluster) RunAfter(time.Duration, func()) env.Timer { return nil }
@@ -112,11 +113,26 @@ func TestEarliestTimestampAllowsForDrift(t *testing.T) {
 // By default, chrony corrects a large offset at up to a twelfth of the clock's rate.
 func TestEarliestTimestampAllowsForAFastSlew(t *testing.T) {
 	const elapsed = time.Minute
-	tracker, cluster := startTracker(0, 0, 0)
-	tracker.clock = agingClock{cluster, elapsed + elapsed/12}
-	var violation error
-	if tracker.GetEarliestTimestamp() > testTime.Add(elapsed) {
-		violation = errors.New("GetEarliestTimestamp is in the future")
+	for _, slew := range []time.Duration{elapsed / 12, elapsed / 200, -elapsed / 12} {
+		tracker, cluster := startTracker(0, 0, 0)
+		cluster.slew, tracker.clock = slew, agingClock{cluster, elapsed + slew}
+		expected := testTime.Add(elapsed)
+		if earliest := tracker.GetEarliestTimestamp(); earliest > expected || earliest < expected.Add(min(0, slew)-100*time.Millisecond) {
+			t.Errorf("after a slew of %v, GetEarliestTimestamp() = %d at %d", slew, earliest, expected)
+		}
+		if now, _ := tracker.GetClusterTime(); !isWithin(now, expected, maxClockError) {
+			t.Errorf("after a slew of %v, GetClusterTime() = %d at %d", slew, now, expected)
+		}
 	}
-	knownbug.ExpectFailure(t, "bug-measurement-advances-complete-until", violation)
+}
+
+func TestSlewThatCorrectsTheHardwareClockKeepsAnOldMeasurementAccurate(t *testing.T) {
+	const elapsed = 24 * time.Hour
+	for _, slew := range []time.Duration{elapsed / 10_000, -elapsed / 10_000} {
+		tracker, cluster := startTracker(0, 0, 0)
+		cluster.slew, tracker.clock = slew, agingClock{cluster, elapsed}
+		if clockError := tracker.GetClockError(); clockError != 0 {
+			t.Errorf("after a slew of %v, a correct clock has the error %v", slew, clockError)
+		}
+	}
 }

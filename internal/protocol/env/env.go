@@ -31,6 +31,9 @@ type Clock interface {
 	Now() time.Duration
 	// GetWallTime returns the wall clock, which may be wrong and may step in either direction.
 	GetWallTime() time.Time
+	// GetSlew returns how far Now is ahead of the hardware's clock, relative to an arbitrary origin. NTP corrects the wall
+	// clock by changing its rate, by up to 8.3% with chrony's defaults, and that changes the rate of Now too.
+	GetSlew() time.Duration
 	// RunAfter runs callback once, no earlier than delay from now.
 	RunAfter(delay time.Duration, callback func()) Timer
 	// RunAfterBatch runs callback once the events that are ready now have been handled, and before the

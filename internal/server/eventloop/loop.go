@@ -59,6 +59,9 @@ type Loop struct {
 	alarm               alarm
 	// armedDeadline is when alarm fires, or zero if it is stopped or has fired.
 	armedDeadline time.Duration
+	// hasSystemClock is false if Now may be that of testing/synctest. slew is the result of GetSlew until slewExpiresAt.
+	hasSystemClock      bool
+	slew, slewExpiresAt time.Duration
 }
 
 // New returns an idle loop whose timers use the Go runtime, and so follow testing/synctest.
@@ -73,6 +76,7 @@ func New(hooks Hooks) *Loop {
 // NewWithSystemTimer returns an idle loop with the cheapest timer of the operating system. The caller must Close it.
 func NewWithSystemTimer(hooks Hooks) (loop *Loop, err error) {
 	loop = New(hooks)
+	loop.hasSystemClock = true
 	if loop.alarm, err = newSystemAlarm(loop.handleAlarm); err != nil {
 		return nil, err
 	}

@@ -126,3 +126,10 @@ func (m *Machine) Resume() {
 		m.process.scheduleBatch()
 	}
 }
+
+// SlewClocks adds duration to both clocks of the running process, as NTP does by changing their rate.
+func (m *Machine) SlewClocks(duration time.Duration) {
+	m.ClockOffset += duration
+	m.process.monotonicOffset += duration
+	m.process.slew += duration
+}

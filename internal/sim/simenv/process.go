@@ -18,6 +18,8 @@ type Process struct {
 	handler Handler
 	// monotonicOffset differs between processes, so that comparing their monotonic times is an error.
 	monotonicOffset time.Duration
+	// slew is the part of monotonicOffset that Machine.SlewClocks has added.
+	slew time.Duration
 	// peers is the roster, indexed by node ID. It is empty until SetRoster.
 	peers []bool
 
@@ -55,6 +57,9 @@ func (p *Process) Now() time.Duration { return p.world.now + p.monotonicOffset }
 
 // GetWallTime implements env.Clock.
 func (p *Process) GetWallTime() time.Time { return p.world.GetWallTime().Add(p.machine.ClockOffset) }
+
+// GetSlew implements env.Clock.
+func (p *Process) GetSlew() time.Duration { return p.slew }
 
 // RunAfter implements env.Clock.
 func (p *Process) RunAfter(delay time.Duration, callback func()) env.Timer {
