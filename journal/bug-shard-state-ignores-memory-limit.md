@@ -23,4 +23,4 @@ The lowered limit now stays above that, at 2.7 MiB for imports and 4.1 MiB for w
 
 **Not covered.** The least limits of many shards can add up to more than the budget. The leader's memory stands for that of all members. Page tables, the entries that a leader keeps for a lagging member, and the TLS buffers of peer streams have no share of the limit. No run has shown an excess from these.
 
-**Tests.** `TestUnflushedRecordsOfAllShardsFitInTheMemoryLimit` in the simulator, and `TestLoweredTailLimitAdmitsAnImportBehindAnIdleTail`.
+**Tests.** `TestUnflushedRecordsOfAllShardsFitInTheMemoryLimit` in the simulator, and `TestLoweredTailLimitAdmitsAnImportBehindAnIdleTail`. `TestUnflushedRecordsFitInTheMemoryLimitOfASmallerMember` is the expected failure for different limits.

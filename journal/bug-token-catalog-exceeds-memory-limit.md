@@ -39,6 +39,11 @@ A listing or revocation decodes the catalog twice more. One that waits for 10 s 
 The kept tombstones are now measured by their weight too, so they take a fifth of the catalog, and at most one revocation more. The figures above are from before. A small node thus drops tombstones sooner, but only where the creation would otherwise fail.
 
 **Still open.** At 128 MiB, the revocation of a whole full catalog has no margin: one run of three exceeded the limit by 2 MiB, while Pebble held the entry and the catalog's records at once.
-A node with less memory than the creating one is not protected.
+Four later runs gave 126 to 130 MiB. `TestRevocationOfAFullCatalogFitsInTheMemoryLimit` is the expected failure. A node with less memory than the creating one is not protected.
+
+| Attempt | Result |
+|---|---|
+| A collection between the plan and the commit | 124 to 132 MiB in four runs, so the plan's garbage is not the cause. |
+| 7/16 of the limit for the catalog, instead of half | 115 to 120 MiB in six runs. But 128 MiB then hold 36,000 ordinary tokens, and `TestMemoryLimitBoundsTheTokens` requires 40,000. A refusal of tokens seemed worse than an excess of 2% for seconds. |
 
 **Tests.** `TestDescendantsOfATokenWithAPrefixShareOneQuota`, `TestListingOfOneTokenDoesNotCopyTheCatalog`, `TestListingOfAFullCatalogFitsASmallMemoryLimit`, `TestMemoryLimitBoundsTheTokens`, `TestRevokedTokensLeaveCapacityAtASmallMemoryLimit` and `TestLargeRequestWaitsForMemoryButNotForASlowClient`.

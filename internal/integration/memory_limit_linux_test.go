@@ -5,6 +5,7 @@ package integration
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"net/http"
 	"os"
@@ -17,8 +18,11 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/apitest"
 )
+
+var revocationAttemptCount = flag.Int("revocation.attempts", 0, "run TestRevocationOfAFullCatalogFitsInTheMemoryLimit on up to this many nodes in turn")
 
 func TestNodeWithTheLargestCacheStaysWithinItsMemoryLimit(t *testing.T) {
 	t.Parallel()
@@ -36,7 +40,7 @@ func TestNodeWithTheLargestCacheStaysWithinItsMemoryLimit(t *testing.T) {
 			return body == value+fmt.Sprint(index)
 		})
 	}
-	checkPeakMemory(t, server)
+	requireNoError(t, checkPeakMemory(t, server))
 }
 
 // Each stream declares 1,000 trailers in one byte, and has a field for which the HTTP/2 server itself sends an error. The window of zero blocks that.
@@ -88,7 +92,31 @@ func TestHTTP2StreamsBeforeTheirAdmissionFitInTheMemoryLimit(t *testing.T) {
 	close(start)
 	flood.Wait()
 	waitUntil(t, "the node serves HTTP/2", isReady)
-	checkPeakMemory(t, server)
+	requireNoError(t, checkPeakMemory(t, server))
+}
+
+// The peak depends on the timing of the garbage collector, so only some attempts exceed the limit.
+func TestRevocationOfAFullCatalogFitsInTheMemoryLimit(t *testing.T) {
+	if *revocationAttemptCount == 0 {
+		t.Skip("needs -revocation.attempts")
+	}
+	const tokenCount = 46_000
+	var violation error
+	for attempt := 0; attempt < *revocationAttemptCount && violation == nil; attempt++ {
+		node := createNodeWithLeastMemory(t, "")
+		server := node.startServeAndWait(t)
+		requireNoError(t, os.WriteFile(node.getPath("token"), []byte(node.token), 0o600))
+		requireNoError(t, os.WriteFile(node.getPath("rows.csv"), []byte("holder,prefix\n"+strings.Repeat("room,room/\n", tokenCount)), 0o600))
+		access := []string{"--admin-url", node.adminURL, "--token-file", node.getPath("token")}
+		for _, arguments := range [][]string{
+			{"token", "create", "--role", "write", "--file", node.getPath("rows.csv"), "--output", node.getPath("tokens.jsonl")},
+			{"token", "revoke", "--holder", "room"},
+		} {
+			startProcess(t, append(arguments, access...)...).requireExit(t, 0, "")
+		}
+		violation = checkPeakMemory(t, server)
+	}
+	knownbug.ExpectFailure(t, "bug-token-catalog-exceeds-memory-limit", violation)
 }
 
 func createNodeWithLeastMemory(t *testing.T, settings string) singleNode {
@@ -99,7 +127,7 @@ func createNodeWithLeastMemory(t *testing.T, settings string) singleNode {
 	return node
 }
 
-func checkPeakMemory(t *testing.T, server *process) {
+func checkPeakMemory(t *testing.T, server *process) error {
 	const limitKiB = 128 << 10
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", server.command.Process.Pid))
 	requireNoError(t, err)
@@ -109,6 +137,7 @@ func checkPeakMemory(t *testing.T, server *process) {
 	requireNoError(t, err)
 	t.Logf("the peak resident size is %d MiB", peakKiB>>10)
 	if peakKiB > limitKiB {
-		t.Errorf("the node exceeded its memory_limit of %d MiB", limitKiB>>10)
+		return fmt.Errorf("the node exceeded its memory_limit of %d MiB", limitKiB>>10)
 	}
+	return nil
 }
