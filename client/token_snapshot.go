@@ -35,8 +35,17 @@ func (client *Client) GetTokenSnapshot(ctx context.Context, known TokenSnapshot)
 	return snapshot, err
 }
 
-func (client *Client) getTokenPage(ctx context.Context, after string, omitsTokens bool) (page TokenSnapshot, err error) {
-	query := url.Values{"after": {after}, "omit_tokens": {strconv.FormatBool(omitsTokens)}}
+// GetJobSnapshot returns a snapshot with the current Jobs and Restores, and without Tokens. It needs the rights of
+// GetTokenSnapshot, and the first three data shards. A node of format 7 refuses it.
+func (client *Client) GetJobSnapshot(ctx context.Context) (TokenSnapshot, error) {
+	return client.sendSnapshotQuery(ctx, url.Values{"omit_tokens": {"true"}, "jobs": {"true"}})
+}
+
+func (client *Client) getTokenPage(ctx context.Context, after string, omitsTokens bool) (TokenSnapshot, error) {
+	return client.sendSnapshotQuery(ctx, url.Values{"after": {after}, "omit_tokens": {strconv.FormatBool(omitsTokens)}})
+}
+
+func (client *Client) sendSnapshotQuery(ctx context.Context, query url.Values) (page TokenSnapshot, err error) {
 	err = client.sendQuery(ctx, http.MethodGet, publicapi.TokenSnapshotPath, query, func(body []byte) bool {
 		page = TokenSnapshot{}
 		return json.Unmarshal(body, &page) == nil && page.ClusterID != ""

@@ -653,6 +653,7 @@ paths:
       parameters:
         - {name: after, in: query, schema: {type: string}, description: "The next_after of the previous page."}
         - {name: omit_tokens, in: query, schema: {type: boolean}, description: "Asks only whether catalog_version has changed."}
+        - {name: jobs, in: query, schema: {type: boolean}, description: "Asks for the jobs and restores, also of a cluster that is not retired."}
       responses:
         "200": {$ref: "#/components/responses/TokenSnapshot"}
         "400": {$ref: "#/components/responses/BadRequest"}

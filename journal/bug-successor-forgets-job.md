@@ -20,6 +20,6 @@ The first fix missed the restores of all shards, whose jobs are in the catalog, 
 **Cost.** `token import` commits two commands for each job. For 72 hours, an input that the predecessor has seen needs a new `--job`. The export is not final while one of the first three shards is unavailable.
 Both commands must be of this release: the previous one exports no jobs, and takes a file with them for damaged.
 
-**Open.** The jobs of a lost cluster are lost with it: see [forgotten jobs](bug-forgotten-job.md).
+**After a disaster,** the token file of the running cluster carries them: see [forgotten jobs](bug-forgotten-job.md).
 
 **Tests.** `TestSuccessorRefusesTheJobsOfItsPredecessor` and `TestSuccessorRefusesTheRestoresOfItsPredecessor`.

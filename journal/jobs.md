@@ -68,7 +68,7 @@ A failed import stays open for 72 hours, and counts against its token's 256. Pro
 
 ## What remains
 
-- The cluster forgets a job after 72 hours, or after 128 later ones of its token, and a successor lacks those of a lost cluster. See [the bug](bug-forgotten-job.md).
+- The cluster forgets a job after 72 hours, or after 128 later ones of its token, and a successor has only those of the token file that it imports. See [the bug](bug-forgotten-job.md).
 - A pipe without a checkpoint has no identity until it has been read.
 - A plain `POST /v1/import` that is delayed starts on arrival, like any write with an unknown outcome. Its sender can cancel it, or pass `max_version`.
 - An export that another program has written can be cut at the end of a line by a power loss. Only an end marker would show that, which other readers of JSON Lines would not expect.

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/tokenfile"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
@@ -117,6 +118,37 @@ func TestSuccessorRefusesTheJobsOfItsPredecessor(t *testing.T) {
 	requireValue(t, successor.getURL(0), "a/key", "later")
 	successor.startDataCommand(secret, command+" --job new").requireExit(t, 0, "")
 	requireValue(t, successor.getURL(0), "a/key", "imported")
+}
+
+func TestTokenFileOfALostClusterHasItsJobs(t *testing.T) {
+	t.Parallel()
+	for _, tokenFile := range []string{"archive/tokens.json", "exported.json"} {
+		t.Run(tokenFile, func(t *testing.T) {
+			t.Parallel()
+			old, successor := startCluster(t, 1), startCluster(t, 1)
+			secret := strings.TrimSpace(old.runCommand("token create --holder publisher --role write --prefix a/"))
+			command := "import " + old.writeFile("input", formatLines(t, map[string]string{"a/key": "imported"}))
+			old.startDataCommand(secret, command).requireExit(t, 0, "")
+			requirePut(t, old.getURL(0), secret, "a/key", "later")
+			follower := old.startDataCommand(old.token, "backup follow "+old.getPath("archive"))
+			old.runDataCommand("token export " + old.getPath("exported.json"))
+			waitUntil(t, tokenFile+" has the job", func() bool {
+				snapshot, _ := tokenfile.Load(old.getPath(tokenFile), nil)
+				return len(snapshot.Jobs) == 1
+			})
+			waitForArchive(t, old.getPath("archive"))
+			follower.stop(t)
+			old.nodes[0].stop(t)
+
+			successor.runDataCommand("backup restore " + old.getPath("archive"))
+			successor.succeed(old)
+			successor.runCommand("token import --accept-later-revocations " + old.getPath(tokenFile))
+			successor.startDataCommand(secret, command).requireExit(t, 1, "the move to this cluster has ended it")
+			requireValue(t, successor.getURL(0), "a/key", "later")
+			successor.startDataCommand(secret, command+" --job new").requireExit(t, 0, "")
+			requireValue(t, successor.getURL(0), "a/key", "imported")
+		})
+	}
 }
 
 func TestSuccessorRefusesTheRestoresOfItsPredecessor(t *testing.T) {

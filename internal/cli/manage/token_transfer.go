@@ -46,6 +46,10 @@ Only the file of a retired cluster is final. Any other lacks the revocations tha
 		defer cancel()
 		snapshot, err := cluster.GetTokenSnapshot(ctx, client.TokenSnapshot{})
 		if err == nil {
+			// A node of format 7 refuses the request, and has no jobs.
+			if err := tokenfile.AddJobs(ctx, cluster, &snapshot, arguments[0], key); err != nil && !errors.Is(err, publicapi.ErrMalformedRequest) {
+				s.reportf("The file lacks the current jobs, so a successor may run an import or a restore again: %v", err)
+			}
 			err = tokenfile.Save(arguments[0], snapshot, key)
 		}
 		if err != nil {

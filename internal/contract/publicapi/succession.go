@@ -43,7 +43,7 @@ type TokenSnapshot struct {
 	// ConfirmedAt is a time before which no revocation was complete that Tokens lacks.
 	ConfirmedAt time.Time     `json:"confirmed_at"`
 	Tokens      []TokenRecord `json:"tokens"`
-	// Jobs has those of a cluster whose retirement is complete. Only the first page has them.
+	// Jobs is set in the first page of a cluster whose retirement is complete, and in a page with the parameter "jobs".
 	Jobs []JobRecord `json:"jobs,omitempty"`
 	// Restores accompanies Jobs, and has the last restores of all shards, oldest first.
 	Restores []wire.ReplacedRestore `json:"restores,omitempty"`

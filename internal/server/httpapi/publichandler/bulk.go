@@ -40,7 +40,7 @@ var bulkRoutes = map[string]map[string]bulkRoute{
 		http.MethodPost: {"other", wire.RoleWrite, []string{"run", "shards", "fence", "job", "max_version", "action", "writes"}, (*Handler).serveRun},
 	},
 	publicapi.OpenRunsPath:      {http.MethodGet: {"other", wire.RoleWrite | wire.RoleAdmin, []string{"shards"}, (*Handler).serveOpenRuns}},
-	publicapi.TokenSnapshotPath: {http.MethodGet: {"other", wire.RoleAdmin | wire.RoleBackup, []string{"after", "omit_tokens"}, (*Handler).serveTokenSnapshot}},
+	publicapi.TokenSnapshotPath: {http.MethodGet: {"other", wire.RoleAdmin | wire.RoleBackup, []string{"after", "omit_tokens", "jobs"}, (*Handler).serveTokenSnapshot}},
 	publicapi.RestorePath: {
 		http.MethodGet:  {"other", wire.RoleAdmin, nil, (*Handler).serveRestoreRun},
 		http.MethodPost: {"other", wire.RoleAdmin, []string{"generation", "time", "id", "job", "phase", "previous", "delete_extra_keys", "source", "source_change_count"}, (*Handler).serveUpdateRestoreRun},

@@ -58,7 +58,7 @@ func (handler *Handler) serveTokenSnapshot(request *listener.Request, token wire
 	if err != nil {
 		query.recordMalformed("after must be the next_after of the previous page")
 	}
-	isEmpty := query.getBoolean("omit_tokens")
+	isEmpty, requiresJobs := query.getBoolean("omit_tokens"), query.getBoolean("jobs")
 	return handler.runAdmittedScan(token, query, func() listener.Response {
 		catalog, err := nodeaccess.CallWithTimeout(handler.node, func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(false, done) })
 		if err != nil {
@@ -72,9 +72,11 @@ func (handler *Handler) serveTokenSnapshot(request *listener.Request, token wire
 		if page.IsRetirementPending = catalog.Succession.IsRetired() && !handler.completeRetirement(catalog.Version); !catalog.Succession.MayPredecessorRun() {
 			page.RetiredPredecessors = catalog.Succession.Predecessors
 		}
-		if catalog.Succession.IsRetired() && !page.IsRetirementPending && !isEmpty && len(after) == 0 {
-			page.Jobs, err = handler.listJobs()
-			page.Restores, page.IsRetirementPending = admin.ListRestores(catalog), err != nil
+		if requiresJobs || catalog.Succession.IsRetired() && !page.IsRetirementPending && !isEmpty && len(after) == 0 {
+			if page.Jobs, err = handler.listJobs(); err != nil && requiresJobs {
+				return nodeaccess.NewResultResponse(nil, api.ErrUnavailable)
+			}
+			page.Restores, page.IsRetirementPending = admin.ListRestores(catalog), page.IsRetirementPending || err != nil
 		}
 		if !isEmpty {
 			addTokenPage(&page, catalog, after)
