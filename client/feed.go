@@ -59,6 +59,9 @@ type ChangeBatch struct {
 	// advances without changes too. It is the least of ShardsCompleteUntil, whose index is the shard less 1.
 	CompleteUntil       time.Time
 	ShardsCompleteUntil []time.Time
+	// ClockSteppedBackAt is when the nodes that sent this batch last saw the cluster time step back by over 6 s, or zero. The
+	// Time of a change from around then may be wrong.
+	ClockSteppedBackAt time.Time
 }
 
 // Feed reads the change feed, which needs a token with the role write, backup or admin. It reads at most one response
@@ -152,6 +155,9 @@ func (feed *Feed) acceptResult(result feedResult, batch *ChangeBatch) (isAccepte
 		feed.cursor.Shards[first+offset], feed.isCaughtUp[first+offset] = shard, feed.isCaughtUp[first+offset] || result.isCaughtUp
 	}
 	batch.Changes = append(batch.Changes, result.changes...)
+	if result.clockSteppedBackAt.After(batch.ClockSteppedBackAt) {
+		batch.ClockSteppedBackAt = result.clockSteppedBackAt
+	}
 	return true
 }
 

@@ -25,9 +25,10 @@ const (
 
 // feedResult is one response of a part, or an error.
 type feedResult struct {
-	changes    []FeedChange
-	cursor     wire.FeedCursor
-	isCaughtUp bool
+	changes            []FeedChange
+	cursor             wire.FeedCursor
+	isCaughtUp         bool
+	clockSteppedBackAt time.Time
 	// unavailableShards have not advanced.
 	unavailableShards []int
 	err               error
@@ -140,7 +141,10 @@ func (part *feedPart) decodeResponse(body []byte) (result feedResult, isValid bo
 	if problem != nil || len(part.cursor.Shards) > 0 && !hasSameShards {
 		return result, false
 	}
-	result = feedResult{changes: make([]FeedChange, len(response.Changes)), cursor: cursor, isCaughtUp: response.IsCaughtUp, unavailableShards: response.UnavailableShards}
+	result = feedResult{
+		changes: make([]FeedChange, len(response.Changes)), cursor: cursor, isCaughtUp: response.IsCaughtUp,
+		clockSteppedBackAt: response.ClockSteppedBackAt, unavailableShards: response.UnavailableShards,
+	}
 	for index := range response.Changes {
 		change := &response.Changes[index]
 		result.changes[index] = FeedChange{

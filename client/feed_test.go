@@ -19,10 +19,11 @@ const feedShardCount = 20
 
 // fakeFeed has changeCount changes in each shard, and returns one for each shard in a response.
 type fakeFeed struct {
-	mutex            sync.Mutex
-	changeCount      uint64
-	unavailableShard wire.ShardID
-	problem          *publicapi.Problem
+	mutex              sync.Mutex
+	changeCount        uint64
+	unavailableShard   wire.ShardID
+	problem            *publicapi.Problem
+	clockSteppedBackAt time.Time
 }
 
 func (f *fakeFeed) update(change func()) {
@@ -42,7 +43,7 @@ func (f *fakeFeed) respond(body []byte) behaviour {
 	for shard := wire.ShardID(1); request.Cursor == "" && shard <= feedShardCount; shard++ {
 		cursor.Shards = append(cursor.Shards, wire.ShardCursor{Shard: shard, IsScanning: true})
 	}
-	response := publicapi.ChangesResponse{IsCaughtUp: true}
+	response := publicapi.ChangesResponse{IsCaughtUp: true, ClockSteppedBackAt: f.clockSteppedBackAt}
 	for index := range cursor.Shards {
 		switch shard := &cursor.Shards[index]; {
 		case shard.Shard == f.unavailableShard:
@@ -136,6 +137,16 @@ func TestFeedContinuesFromTheCursorOfAnyBatch(t *testing.T) {
 			t.Fatalf("the last batch is %+v, with error %v", consumer.last, err)
 		}
 		consumer.requireVersions(feedShardCount, 30)
+	})
+}
+
+func TestBatchReportsABackwardStepOfTheClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expected := time.Now()
+		consumer, _ := startFeedConsumer(t, &fakeFeed{changeCount: 1, clockSteppedBackAt: expected})
+		if err := consumer.readUntilCaughtUp(); err != nil || !consumer.last.ClockSteppedBackAt.Equal(expected) {
+			t.Errorf("got %v and error %v, expected %v", consumer.last.ClockSteppedBackAt, err, expected)
+		}
 	})
 }
 

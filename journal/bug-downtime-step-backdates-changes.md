@@ -12,13 +12,24 @@ An undo's own reading of the feed does the same. It trusts its machine's clock o
 
 **Cost.** A commit that took over 6 s during a downtime makes that downtime unrestorable too.
 
-**Open.** If the step is corrected before the follower starts, and the shard had no change within the step's length less 6 s before it, the feed equals that of a change at the earlier time. No reader can tell them apart.
-A node could, by refusing a time below one that it has already reported, but that needs a replicated clock in idle shards.
+## A step that is corrected before the follower starts
 
-| Option in the nodes, compared by reasoning | Verdict |
+**Cause.** If the shard had no change within the step's length less 6 s before it, the feed equals that of a change at the earlier time. Only the nodes have seen the step.
+
+**Fix.** Each response of the feed says when its node last measured a backward step of over 6 s. A corrected step has one in either order. If that is after `ConfirmedUntil`, the archive and an undo treat the time since as undated.
+It needs no format, and covers a follower that is running but disconnected. Forward steps are not reported, because a paused machine measures one that no other node has.
+
+With idle shards and `--brief-step`, the script's `undo` and `restore` both exited with 0 and left 8 of 8 forged values. They now exit with 2 and 1, and name the range. Without a step, both still restore all 8.
+
+**Cost.** A backward step makes the whole downtime unrestorable, even if no change was misdated. For a running follower, the undated range lasts until at least 6 s after the step.
+
+**Open.** A node forgets the step when it restarts, and the previous release reports none. Storing it would cover a later restart, but not a step at a restart. Take a cluster that is off for 60 s, accepts a write with clocks that are 20 s behind,
+and restarts with correct ones. Its disks and messages equal those of a cluster with correct clocks that was off for 40 s, and then for 20 s more after the write. So no fix exists for that case.
+
+| Other option in the nodes, compared by reasoning | Verdict |
 |---|---|
 | Date a change no earlier than the write ID floor plus its retention | That floor is a replicated clock in idle shards, but steps only every 18 s, so a smaller step still backdates. A restore also raises it to the present, which would date changes 19 minutes ahead. |
 | Date a change no earlier than the highest time that the process has seen | A restart forgets that time, and a restart is when clocks usually step. |
 | Commit the time every 6 s | It closes the case, but triples the commits and syncs of an idle cluster, and keeps a corrected fast clock's time. |
 
-**Tests.** `TestBackwardStepDuringDowntimeBackdatesNoChange`. `TestCorrectedStepInAnIdleShardBackdatesNoChange` is the expected failure.
+**Tests.** `TestBackwardStepDuringDowntimeBackdatesNoChange`, `TestCorrectedStepInAnIdleShardBackdatesNoChange`, `TestFeedReportsABackwardStepAfterItsCorrection` and `TestReportedStepLeavesALaterDowntimeRestorable`. `TestCorrectedStepAcrossRestartsBackdatesNoChange` is the expected failure.

@@ -156,6 +156,32 @@ func TestCompleteUntilOmitsTheSlewOfTheLeadersClock(t *testing.T) {
 	}
 }
 
+func TestFeedReportsABackwardStepAfterItsCorrection(t *testing.T) {
+	f := startFixture(t, newFeedConfig())
+	reader := f.getNonMembers()[0]
+	readLastStep := func() wire.Timestamp {
+		var results []api.ShardChanges
+		f.GetNode(reader).ReadChanges(api.ChangesRequest{Cursors: []wire.ShardCursor{{Shard: dataShard}}, Prefixes: []string{""}}, func(read []api.ShardChanges, _ error) { results = read })
+		f.RunFor(time.Second)
+		f.require(len(results) == 1 && results[0].Err == nil, "the read returned %+v", results)
+		return results[0].ClockSteppedBackAt
+	}
+	stepClocks := func(step time.Duration) {
+		for _, node := range f.ListNodes() {
+			f.StepClock(node, step)
+		}
+		f.RunFor(10 * time.Second)
+	}
+	stepClocks(-4 * time.Second)
+	stepClocks(4 * time.Second)
+	f.require(readLastStep() == 0, "a step of 4 s is reported")
+	steppedAt := wire.NewTimestamp(f.GetWallTime())
+	stepClocks(-20 * time.Second)
+	stepClocks(20 * time.Second)
+	reported := readLastStep()
+	f.require(reported >= steppedAt && reported <= steppedAt.Add(2*time.Second), "the step at %d is reported at %d", steppedAt, reported)
+}
+
 // startUnmeasuredLeader returns 5 nodes, of which one is down and two have a clock that is offset. One of those leads,
 // without the cluster time. The other result is a node with a correct clock.
 func startUnmeasuredLeader(t *testing.T, offset time.Duration) (_ *fixture, correct wire.NodeID) {

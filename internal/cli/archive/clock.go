@@ -108,6 +108,11 @@ func (c *timeChecker) checkBatch(batch client.ChangeBatch, m *manifest) []Change
 		c.completeUntil[shardIndex], latest = getLaterTime(c.completeUntil[shardIndex], instant), getLaterTime(latest, instant)
 		return true
 	}
+	// A step that was corrected before this batch leaves no trace in the times of an idle shard.
+	hasUncheckedStep := !batch.ClockSteppedBackAt.IsZero() && batch.ClockSteppedBackAt.After(p.ConfirmedUntil.Add(-clockTolerance))
+	if hasUncheckedStep {
+		m.openUndatedRange(now)
+	}
 	previousReadings := slices.Clone(c.readings)
 	for shardIndex, reading := range batch.ShardsCompleteUntil {
 		hasFallen := reading.Before(getEarlierTime(c.readings[shardIndex], c.completeUntil[shardIndex]).Add(-clockTolerance))
@@ -117,7 +122,7 @@ func (c *timeChecker) checkBatch(batch client.ChangeBatch, m *manifest) []Change
 		change := &changes[index]
 		shardIndex := c.sharding.GetShard(change.Key) - 1
 		// Only a current reading tells a slow commit from a backward step of less than maxCommitDelay.
-		isBackdated := change.Time.Before(p.ConfirmedUntil.Add(-clockTolerance)) && !c.clock.isCurrent(c.readings[shardIndex]) ||
+		isBackdated := change.Time.Before(p.ConfirmedUntil.Add(-clockTolerance)) && (hasUncheckedStep || !c.clock.isCurrent(c.readings[shardIndex])) ||
 			change.Time.Before(c.completeUntil[shardIndex].Add(-clockTolerance)) && !c.hasBeenCurrent[shardIndex]
 		if isBackdated || !acceptTime(shardIndex, change.Time) {
 			change.Time, isConfirmed = c.clock.getUpperBound(change.Time), false

@@ -9,8 +9,8 @@ import (
 )
 
 // checkStepDuringDowntime steps the clock back by less than maxCommitDelay and than the preceding downtime. It returns an
-// error if the state from before the step has a later change.
-func checkStepDuringDowntime(a *faultyArchive, isCorrected, hasOtherWrites bool) error {
+// error if the state from before the step has a later change. isReported is false for nodes that have restarted.
+func checkStepDuringDowntime(a *faultyArchive, isCorrected, hasOtherWrites, isReported bool) error {
 	a.putValue("site/key", "genuine")
 	a.startFollowing()
 	a.stopFollowing()
@@ -22,7 +22,9 @@ func checkStepDuringDowntime(a *faultyArchive, isCorrected, hasOtherWrites bool)
 	}
 	intactAt := time.Now()
 	time.Sleep(2 * time.Second)
-	a.clockOffset.Store(int64(-20 * time.Second))
+	if a.clockOffset.Store(int64(-20 * time.Second)); isReported {
+		a.reportedStepAt.Store(new(time.Now()))
+	}
 	if a.putValue("site/key", "forged"); isCorrected {
 		a.clockOffset.Store(0)
 	}
@@ -37,16 +39,42 @@ func checkStepDuringDowntime(a *faultyArchive, isCorrected, hasOtherWrites bool)
 func TestBackwardStepDuringDowntimeBackdatesNoChange(t *testing.T) {
 	for _, scenario := range []struct{ isCorrected, hasOtherWrites bool }{{false, false}, {false, true}, {true, true}} {
 		runFaultTest(t, func(t *testing.T, a *faultyArchive) {
-			if err := checkStepDuringDowntime(a, scenario.isCorrected, scenario.hasOtherWrites); err != nil {
+			if err := checkStepDuringDowntime(a, scenario.isCorrected, scenario.hasOtherWrites, false); err != nil {
 				t.Error(err)
 			}
 		})
 	}
 }
 
-// The feed is the same as if the change had been made 20 s earlier.
 func TestCorrectedStepInAnIdleShardBackdatesNoChange(t *testing.T) {
 	runFaultTest(t, func(t *testing.T, a *faultyArchive) {
-		knownbug.ExpectFailure(t, "bug-downtime-step-backdates-changes", checkStepDuringDowntime(a, true, false))
+		if err := checkStepDuringDowntime(a, true, false, true); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestReportedStepLeavesALaterDowntimeRestorable(t *testing.T) {
+	runFaultTest(t, func(t *testing.T, a *faultyArchive) {
+		a.reportedStepAt.Store(new(time.Now()))
+		a.startFollowing()
+		time.Sleep(2 * clockTolerance)
+		a.stopFollowing()
+		a.putValue("site/key", "first")
+		time.Sleep(20 * time.Second)
+		instant := time.Now()
+		time.Sleep(20 * time.Second)
+		a.putValue("site/key", "second")
+		a.startFollowing()
+		if values, err := a.readState(instant, "site/"); err != nil || values["site/key"] != "first" {
+			t.Errorf("got the state %q and error %v, expected the first value", values, err)
+		}
+	})
+}
+
+// The feed is the same as if the change had been made 20 s earlier.
+func TestCorrectedStepAcrossRestartsBackdatesNoChange(t *testing.T) {
+	runFaultTest(t, func(t *testing.T, a *faultyArchive) {
+		knownbug.ExpectFailure(t, "bug-downtime-step-backdates-changes", checkStepDuringDowntime(a, true, false, false))
 	})
 }

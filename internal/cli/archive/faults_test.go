@@ -28,6 +28,8 @@ import (
 type faultyArchive struct {
 	*testArchive
 	clockOffset atomic.Int64
+	// reportedStepAt is the true time of the backward step that the nodes report, or nil.
+	reportedStepAt atomic.Pointer[time.Time]
 	// timelessFeedCount is the number of new cursors whose first batch will have no time.
 	timelessFeedCount atomic.Int64
 	silentShard       atomic.Int64
@@ -54,6 +56,9 @@ func (a *faultyArchive) OpenFeed(cursor string) (Feed, error) {
 
 func (feed *faultyFeed) Next(ctx context.Context) (client.ChangeBatch, error) {
 	batch, err := feed.Feed.Next(ctx)
+	if steppedAt := feed.archive.reportedStepAt.Load(); steppedAt != nil {
+		batch.ClockSteppedBackAt = steppedAt.Add(time.Duration(feed.archive.clockOffset.Load()))
+	}
 	if batch.IsCaughtUp {
 		if batch.CompleteUntil = batch.CompleteUntil.Add(time.Duration(feed.archive.clockOffset.Load())); feed.isTimeless {
 			batch.CompleteUntil, feed.isTimeless = time.Time{}, false

@@ -42,6 +42,8 @@ type ChangesResponse struct {
 	IsCaughtUp bool `json:"is_caught_up"`
 	// CompleteUntil is the result of GetCompleteUntil for Cursor.
 	CompleteUntil time.Time `json:"complete_until,omitzero"`
+	// ClockSteppedBackAt is when the node's process last saw the cluster time step back by over 6 s, by the present time.
+	ClockSteppedBackAt time.Time `json:"clock_stepped_back_at,omitzero"`
 	// UnavailableShards have not advanced. Another request tries them again.
 	UnavailableShards []int `json:"unavailable_shards,omitzero"`
 }

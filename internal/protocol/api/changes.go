@@ -47,6 +47,8 @@ type ShardChanges struct {
 	Cursor wire.ShardCursor
 	// IsCaughtUp means that the cursor has read every current key, and every change that was acknowledged before the request.
 	IsCaughtUp bool
+	// ClockSteppedBackAt is when this node last saw the cluster time step back, or zero.
+	ClockSteppedBackAt wire.Timestamp
 	// Err wraps ErrCursorExpired or ErrUnavailable, or is ErrUnknownShard.
 	Err error
 }

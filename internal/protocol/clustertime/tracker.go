@@ -23,6 +23,8 @@ const (
 	maxApproximateError = 2 * time.Minute
 	// A hardware clock's rate is wrong by at most 1/hardwareDriftDivisor, which is the 500 ppm that NTP assumes.
 	hardwareDriftDivisor = 2000
+	// maxUnreportedStep is the greatest difference between two correct clocks.
+	maxUnreportedStep = 2 * wire.MaxClockSkew
 	// unmeasuredMillisecond marks a result of GetChangeTime within its second, so that no format has to change.
 	unmeasuredMillisecond = 999
 )
@@ -46,6 +48,8 @@ type Tracker struct {
 	measuredAt, measuredSlew time.Duration
 	// steppedBackAt is the monotonic time of the first measurement, or of the last one that found a backward step.
 	steppedBackAt time.Duration
+	// largeStepAt is the monotonic time of the last measurement that found a backward step of over maxUnreportedStep, or zero.
+	largeStepAt time.Duration
 	// confirmedOrigin is the last result of a conclusive sample.
 	confirmedOrigin wire.Timestamp
 	// originBounds is the range that the conclusive samples allow, also those too wide for a measurement. It starts as zero.
@@ -159,6 +163,15 @@ func (t *Tracker) HasAdvancedFor(duration time.Duration) bool {
 	return t.isMeasured && t.clock.Now()-t.steppedBackAt >= duration
 }
 
+// GetLastBackwardStep returns when this process last measured a backward step of over maxUnreportedStep, or zero. The result
+// counts back from the present cluster time, so it is right once the clocks are.
+func (t *Tracker) GetLastBackwardStep() wire.Timestamp {
+	if t.largeStepAt == 0 {
+		return 0
+	}
+	return t.getOrigin().Add(t.largeStepAt)
+}
+
 // HasPassed reports whether the cluster time is known to be after timestamp.
 func (t *Tracker) HasPassed(timestamp wire.Timestamp) bool {
 	return timestamp < t.GetTimeBounds().Lower
@@ -213,6 +226,9 @@ func (t *Tracker) narrowOriginBounds(bounds interval) {
 func (t *Tracker) setOrigin(origin wire.Timestamp, s *sample) {
 	if !t.isMeasured || origin < t.getOrigin().Add(-wire.MaxClockSkew) {
 		t.steppedBackAt = t.clock.Now()
+	}
+	if t.isMeasured && origin < t.getOrigin().Add(-maxUnreportedStep) {
+		t.largeStepAt = t.clock.Now()
 	}
 	t.isMeasured, t.origin, t.leastOrigin = true, origin, min(origin, cmp.Or(t.leastOrigin, origin))
 	lowers, uppers := sortBounds(s.readings)

@@ -327,7 +327,7 @@ func (r *shardRead) commitNoOp(done func(error)) {
 }
 
 func (r *shardRead) finish() {
-	result := api.ShardChanges{Changes: make([]api.Change, len(r.items)), Cursor: r.cursor}
+	result := api.ShardChanges{Changes: make([]api.Change, len(r.items)), Cursor: r.cursor, ClockSteppedBackAt: r.endpoint.GetLastBackwardStep()}
 	for index := range r.items {
 		result.Changes[index] = r.items[index].change
 	}

@@ -121,6 +121,9 @@ func newChangesResponse(cursor wire.FeedCursor, results []api.ShardChanges) (*pu
 			return nil, nodeaccess.GetProblem(result.Err)
 		}
 		cursor.Shards[index], response.IsCaughtUp = result.Cursor, response.IsCaughtUp && result.IsCaughtUp
+		if steppedAt := result.ClockSteppedBackAt; steppedAt != 0 && steppedAt.ToTime().After(response.ClockSteppedBackAt) {
+			response.ClockSteppedBackAt = steppedAt.ToTime()
+		}
 		for _, change := range result.Changes {
 			response.Changes = append(response.Changes, describeChange(change))
 		}

@@ -58,6 +58,21 @@ func TestChangesReportTheFailureOfOneShard(t *testing.T) {
 	}
 }
 
+func TestChangesReportABackwardStepOfTheClock(t *testing.T) {
+	const expected = wire.Timestamp(1_800_000_000_000)
+	f := startFixture(t, fixtureConfig{})
+	f.ConfigureBackend(func() {
+		f.Backend.OnReadChanges = func(_ api.ChangesRequest, cursor wire.ShardCursor) api.ShardChanges {
+			return api.ShardChanges{Cursor: cursor, ClockSteppedBackAt: expected}
+		}
+	})
+	var response publicapi.ChangesResponse
+	apitest.RequireNoError(t, json.Unmarshal([]byte(f.Send("POST", publicapi.ChangesPath, "", apitest.AdminAuthorization).ExpectStatus(http.StatusOK).Body), &response))
+	if !response.ClockSteppedBackAt.Equal(expected.ToTime()) {
+		t.Errorf("got %v, expected %v", response.ClockSteppedBackAt, expected.ToTime())
+	}
+}
+
 func TestCursorWithoutThePositionOfAShardHasExpired(t *testing.T) {
 	f := startFixture(t, fixtureConfig{})
 	cursor := wire.FeedCursor{ClusterID: f.Backend.Status.ClusterID, PrefixHash: wire.HashKey(string(wire.NewPrefixList([]string{""}))), Shards: []wire.ShardCursor{{Shard: 1}}}
