@@ -12,4 +12,7 @@
 
 **Open.** A reader that crashes after it has read the lines still loses them. A pipe carries nothing back, so this reader looks like one that stored the lines and exited,
 and the command may have exited before the crash. Returning to the run's first cursor when the pipe breaks misses that case, and after a long run that cursor has expired.
-Refusing pipes would break every program that reads the output. A file and the Go client have no such gap. `TestCursorWaitsUntilPipeReaderHasStoredLines` is the expected failure.
+So the command sees the same reads and the same close in both cases. It must either omit the lines after a crash, or repeat every line in every run. Refusing pipes would break every program that reads the output.
+
+Only the pipeline's shell learns the reader's exit code. The manual therefore has it run the command on a copy of the cursor, and keep that copy only after a success. With a reader that was killed after it had read 50 lines,
+the next run printed all 50, and the one after it none. A file and the Go client have no such gap either. `TestCursorWaitsUntilPipeReaderHasStoredLines` is the expected failure.

@@ -7,6 +7,8 @@ Open for a deletion. **Found by** an independent test of the recipes: `delayed_f
 **Mitigation.** The recipes had no retraction. They now publish one as a correction, whose version excludes every delayed write.
 
 **Rejected.** A placeholder before the first manifest would itself return after a deletion, and a create-only token could not replace it.
+It was then built in `newsroom.py`, as an empty value that the manifest replaces by its version. The expected failure remained, and 1 of the 12 other tests failed, because it counts the writes.
+Readers that follow the released recipes would also get an invalid manifest during each first publication.
 Resolving the write after an error does not cover a job that crashes. A full fix needs a condition on the version of a deletion, which the API lacks.
 
 **Why the nodes cannot decide it.** The delayed write and a deliberate new publication after the deletion are the same request, except for the time in the ID, which is the writer's clock.
