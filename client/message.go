@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -69,6 +70,9 @@ func (endpoint *endpoint) encodeRequest(attempt *reply, httpRequest *fasthttp.Re
 	}
 	if request.method == fasthttp.MethodPost {
 		header.SetContentType(cmp.Or(request.contentType, "application/json"))
+		if strings.HasPrefix(request.target, publicapi.RunPath) {
+			header.Set(publicapi.AnnouncesWritesHeader, "true")
+		}
 	}
 	httpRequest.SetBodyRaw(request.body)
 }

@@ -494,6 +494,7 @@ paths:
       parameters:
         - {name: action, in: query, required: true, schema: {type: string, enum: [suspend, resume, renew, complete, abort]}, description: "The change."}
         - {name: writes, in: query, schema: {type: boolean}, description: "With renew, tells the other jobs that the run's process changes keys by ordinary writes."}
+        - {$ref: "#/components/parameters/AnnouncesWrites"}
       responses:
         "200": {$ref: "#/components/responses/Run"}
         "400": {$ref: "#/components/responses/BadRequest"}
@@ -715,6 +716,7 @@ components:
   parameters:
     ClusterID: {name: Shiftkv-Cluster-Id, in: header, schema: {$ref: "#/components/schemas/ClusterID"}, description: "A node of another cluster answers 421."}
     RequestID: {name: Shiftkv-Request-Id, in: header, schema: {type: string}, description: "Random for each attempt. The response repeats it."}
+    AnnouncesWrites: {name: Shiftkv-Announces-Writes, in: header, schema: {type: boolean}, description: "Without it and without job, complete and abort imply writes=true."}
     Attempt: {name: Shiftkv-Attempt, in: header, schema: {type: string, enum: [hedge, retry]}, description: "Marks a repeated read."}
     QueryRequestID: {name: request_id, in: query, schema: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}, description: "Overrides Shiftkv-Request-Id. It must start the query."}
     QueryAttempt: {name: attempt, in: query, schema: {type: string, enum: [hedge, retry]}, description: "Overrides Shiftkv-Attempt. Only request_id may precede it."}

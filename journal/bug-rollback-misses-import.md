@@ -19,6 +19,6 @@ That deletes the records of runs without a job, and the comparison of times. A r
 
 **Cost.** A swap that changes keys visits the shard's up to 768 runs. An undo or the restore of a prefix commits one more command in each shard. After an undo, the repetition of every earlier complete job exits with 1.
 
-**Limit.** The previous release's undo and restore of a prefix [mark no job](bug-previous-rollback-marks-no-job.md).
+The previous release's undo and restore of a prefix needed [another fix](bug-previous-rollback-marks-no-job.md).
 
 **Tests.** `TestJobKeepsTheChangesOfRunsThatHaveLeftNoRecord`, `TestRestoreRunCollectsTheChangesSinceTheLastRestore`, `TestRollbackSeesTheChangesOfAnImportThatStartedBeforeIt` and `TestImportThatAnUndoHasRevertedIsNoRepetition`.

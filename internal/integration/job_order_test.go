@@ -2,7 +2,6 @@ package integration
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -81,23 +80,28 @@ func TestImportThatAnUndoHasRevertedIsNoRepetition(t *testing.T) {
 	cluster.requireRun(1, "an undo may have reverted", arguments...)
 }
 
-// The previous release's undo and restore of a prefix send this deletion outside any run, and announce no writes.
+// The previous release's undo and restore of a prefix end a run without a job, announce no writes, and then send this deletion.
 func TestImportThatThePreviousReleaseHasRevertedIsNoRepetition(t *testing.T) {
 	t.Parallel()
 	cluster := startBulkCluster(t, 1)
-	input := cluster.writeInput("input", "value", "a/key")
-	cluster.requireRun(0, "Stored 1 keys", "import", input)
-	item, err := cluster.client.Head(t.Context(), "a/key")
-	requireNoError(t, err)
-	_, err = cluster.client.Delete(t.Context(), "a/key", client.IfVersion(item.Version), client.AllowRecreation())
-	requireNoError(t, err)
-	repetition := cluster.startCommand("import", input)
-	waitUntil(t, "the repetition exits", repetition.hasExited)
-	var violation error
-	if _, err = cluster.client.Head(t.Context(), "a/key"); repetition.command.ProcessState.Success() && errors.Is(err, client.ErrNotFound) {
-		violation = errors.New("the import exited with 0, and a/key is absent")
+	for _, action := range []string{publicapi.RunAbort, publicapi.RunComplete} {
+		key := "a/" + action
+		input := cluster.writeInput(action, "value", key)
+		cluster.requireRun(0, "Stored 1 keys", "import", input)
+		// A run of this release that changes nothing is no rollback.
+		_, err := cluster.client.Import(t.Context(), []client.Entry{{Key: key, Value: []byte("value")}}, client.ImportOptions{})
+		requireNoError(t, err)
+		cluster.requireRun(0, "already complete", "import", input)
+
+		runURL := cluster.Nodes[0].URL + publicapi.RunPath + "?shards=1&run=" + publicapi.NewWriteID().String()
+		sendRequest(http.MethodGet, runURL, cluster.Token, "")
+		sendRequest(http.MethodPost, runURL+"&action="+action, cluster.Token, "")
+		item, err := cluster.client.Head(t.Context(), key)
+		requireNoError(t, err)
+		_, err = cluster.client.Delete(t.Context(), key, client.IfVersion(item.Version), client.AllowRecreation())
+		requireNoError(t, err)
+		cluster.requireRun(1, "an undo may have reverted", "import", input)
 	}
-	knownbug.ExpectFailure(t, "bug-previous-rollback-marks-no-job", violation)
 }
 
 func TestSuccessorRefusesTheJobsOfItsPredecessor(t *testing.T) {

@@ -226,7 +226,7 @@ func describeLaterChanges(changes wire.ImportChanges, isRestore bool) string {
 	case changes&wire.ImportCreatedKeys != 0 && isRestore:
 		return "a later import has created keys"
 	case changes&wire.ImportWroteKeys != 0:
-		return "a later restore of a prefix may have deleted keys, or an undo may have reverted some"
+		return "a later restore of a prefix may have deleted keys, or an undo may have reverted some. Any later import by an earlier release counts as one"
 	default:
 		return ""
 	}

@@ -33,6 +33,9 @@ const (
 	WriteIDCopyHeader = "Shiftkv-Write-Id"
 	// AllowRecreationHeader, with the value "true", lets a DELETE request remove a key that a create-only token covers.
 	AllowRecreationHeader = "Shiftkv-Allow-Recreation"
+	// AnnouncesWritesHeader, with the value "true", says that the end of a run implies no ordinary writes, because the client
+	// announces those. Unlike a parameter, a node of format 7 ignores it.
+	AnnouncesWritesHeader = "Shiftkv-Announces-Writes"
 	// ProblemHeader repeats the type of a problem, because a response to HEAD has no body.
 	ProblemHeader = "Shiftkv-Problem"
 	// RequestIDHeader is repeated in the response, so a client can detect one that belongs to another request.

@@ -6,6 +6,9 @@ import "github.com/jorvik-press/shiftkv/internal/protocol/wire"
 // either, so no delayed or duplicated start reopens a run. A reset loses both the runs and the results, but expires the IDs.
 
 func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.TokenTag) wire.Result {
+	if command.WritesKeys {
+		s.imports.RecordChanges(command.ID, token, wire.ImportWroteKeys)
+	}
 	switch {
 	case command.Action == wire.ImportCancelAttempts:
 		return s.cancelAttempts(command.ID, command.PreviousIDs, token)
@@ -39,9 +42,6 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		s.renewImport(command.ID)
 		return newRunResult(s.imports.FindRunAtFence(command.ID, command.Fence))
 	case wire.ImportRenew:
-		if command.WritesKeys {
-			s.imports.RecordChanges(command.ID, token, wire.ImportWroteKeys)
-		}
 		return checkStoredKeys(s.renewImport(command.ID))
 	case wire.ImportFinish:
 		result := checkStoredKeys(s.renewImport(command.ID))

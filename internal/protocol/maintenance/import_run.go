@@ -34,7 +34,8 @@ type Importer struct {
 // UpdateImportRun implements api.Operations.
 func (i *Importer) UpdateImportRun(request api.ImportRunRequest, done func(api.ImportRunResult, error)) {
 	if i.Maintainer.endpoint.GetActiveFormat() < wire.SafetyFormat {
-		request.Command.Scope = ""
+		// Only a renewal is a client's own announcement, which must fail rather than be lost.
+		request.Command.Scope, request.Command.WritesKeys = "", request.Command.WritesKeys && request.Command.Action == wire.ImportRenew
 	}
 	if wire.GetRequiredFormat(&request.Command) > i.Maintainer.endpoint.GetActiveFormat() {
 		done(api.ImportRunResult{}, api.ErrUnavailable)

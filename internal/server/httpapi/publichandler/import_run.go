@@ -52,6 +52,10 @@ func (handler *Handler) serveRun(request *listener.Request, token wire.Token, qu
 		if command.Action, isKnown = runActions[query.values.Get("action")]; !isKnown {
 			query.recordMalformed("action must be one of %s", strings.Join(slices.Sorted(maps.Keys(runActions)), ", "))
 		}
+		// The undo and the restore of a prefix of format 7 end a run without a job just before their ordinary writes.
+		if announcement, _ := request.Headers.GetHeader(publicapi.AnnouncesWritesHeader); string(announcement) != "true" && command.Job == "" {
+			command.WritesKeys = command.WritesKeys || command.Action == wire.ImportAbort || command.Action == wire.ImportFinish
+		}
 		if request.IsBodyWithheld {
 			return listener.Response{Status: http.StatusContinue}
 		}
