@@ -1102,6 +1102,7 @@ components:
         cursor: {type: string}
         is_caught_up: {type: boolean}
         complete_until: {type: string, format: date-time}
+        clock_stepped_back_at: {type: string, format: date-time}
         unavailable_shards: {type: array, items: {type: integer}}
     Change:
       type: object
