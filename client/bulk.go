@@ -92,8 +92,8 @@ type bulkRequest struct {
 	hedgeDelay time.Duration
 	// decode reports whether it accepts the body of a 200 response.
 	decode func(body []byte) bool
-	// checkDownload, unless nil, may end the request after a failed attempt, if part of a large response has arrived.
-	checkDownload func() error
+	// share, unless nil, learns of each failed attempt, and may end the request.
+	share *downloadShare
 	// finalProblem, unless nil, is not retried although its status would allow that.
 	finalProblem error
 }
@@ -148,8 +148,8 @@ func (client *Client) sendBulk(ctx context.Context, bulk bulkRequest) error {
 			if reply.isRejection() || reply.problem != nil && reply.problem.Is(bulk.finalProblem) {
 				return reply.problem
 			}
-			if bulk.checkDownload != nil && call.downloadCount.Load() > 0 {
-				if err := bulk.checkDownload(); err != nil {
+			if bulk.share != nil {
+				if err := bulk.share.handleFailure(call, reply); err != nil {
 					return err
 				}
 			}

@@ -56,9 +56,9 @@ func (part *feedPart) run() {
 	for {
 		var result feedResult
 		var startedAt time.Time
-		result.err = part.client.runDownload(part.lifetime, part.options.Timeout, func(ctx context.Context, checkDownload func() error) error {
+		result.err = part.client.runDownload(part.lifetime, part.options.Timeout, func(ctx context.Context, share *downloadShare) error {
 			startedAt = time.Now()
-			result = part.requestChanges(ctx, checkDownload)
+			result = part.requestChanges(ctx, share)
 			return result.err
 		})
 		duration := time.Since(startedAt)
@@ -98,7 +98,7 @@ func (part *feedPart) sendResult(result feedResult) bool {
 	}
 }
 
-func (part *feedPart) requestChanges(ctx context.Context, checkDownload func() error) (result feedResult) {
+func (part *feedPart) requestChanges(ctx context.Context, share *downloadShare) (result feedResult) {
 	document := publicapi.ChangesRequest{
 		PrefixBase64: []byte(part.options.Prefix), SkipsCurrentKeys: part.options.SkipCurrentKeys, IncludesOverwritten: part.options.IncludeOverwritten,
 	}
@@ -107,7 +107,7 @@ func (part *feedPart) requestChanges(ctx context.Context, checkDownload func() e
 	}
 	startedAt := time.Now()
 	err := part.client.sendBulk(ctx, bulkRequest{
-		hedgeDelay: bulkHedgeDelay, checkDownload: checkDownload,
+		hedgeDelay: bulkHedgeDelay, share: share,
 		buildAttempt: func(*reply) (*request, error) {
 			if time.Since(startedAt) > 2*scanPageDuration {
 				part.responseSize = minFeedResponseSize

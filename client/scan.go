@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -85,8 +84,8 @@ func (client *Client) Scan(ctx context.Context, scan ScanRequest) (ScanPage, err
 		timeout = time.Until(deadline)
 	}
 	var page ScanPage
-	err := client.runDownload(ctx, cmp.Or(scan.RequestTimeout, timeout), func(ctx context.Context, checkDownload func() error) (err error) {
-		if page, err = client.requestScanPage(ctx, scan, checkDownload); errors.Is(err, errWindowReduced) {
+	err := client.runDownload(ctx, cmp.Or(scan.RequestTimeout, timeout), func(ctx context.Context, share *downloadShare) (err error) {
+		if page, err = client.requestScanPage(ctx, scan, share); errors.Is(err, errWindowReduced) {
 			client.scanLimit.Store(1)
 		}
 		return err
@@ -94,33 +93,7 @@ func (client *Client) Scan(ctx context.Context, scan ScanRequest) (ScanPage, err
 	return page, err
 }
 
-// runDownload runs download once scanWindow has room, and again after each reduction of that window. download must
-// use checkDownload in its bulkRequest. The waits for the window do not count against timeout.
-func (client *Client) runDownload(ctx context.Context, timeout time.Duration, download func(ctx context.Context, checkDownload func() error) error) error {
-	for {
-		// The shortest response can have the largest value.
-		share, err := client.scanWindow.acquireMeasuredShare(ctx, func(int) (int, int) { return 1, MaxValueSize })
-		if err != nil {
-			return fmt.Errorf("%w while other downloads used the link: %w", ErrUnavailable, err)
-		}
-		startedAt := time.Now()
-		bounded, cancel := context.WithTimeout(ctx, timeout)
-		err = download(bounded, func() error {
-			if time.Since(startedAt) < slowUploadDuration || !client.scanWindow.reduceLimit(share) {
-				return nil
-			}
-			return errWindowReduced
-		})
-		cancel()
-		client.scanWindow.releaseShare(share, err == nil && time.Since(startedAt) < slowUploadDuration/2)
-		if !errors.Is(err, errWindowReduced) {
-			return err
-		}
-		timeout -= time.Since(startedAt)
-	}
-}
-
-func (client *Client) requestScanPage(ctx context.Context, scan ScanRequest, checkDownload func() error) (ScanPage, error) {
+func (client *Client) requestScanPage(ctx context.Context, scan ScanRequest, share *downloadShare) (ScanPage, error) {
 	query := url.Values{
 		"shard": {strconv.Itoa(scan.Shard)}, "prefix": {scan.Prefix}, "start": {scan.Start}, "values": {strconv.FormatBool(scan.IncludeValues)},
 		"restore": {strconv.FormatBool(scan.IsForRestore)},
@@ -143,7 +116,7 @@ func (client *Client) requestScanPage(ctx context.Context, scan ScanRequest, che
 			}
 			return err == nil
 		},
-		checkDownload: checkDownload,
+		share: share,
 	})
 	if len(page.Entries) > 0 && page.NextStart != "" {
 		entryCount := int64(len(page.Entries)) * int64(scanPageDuration) / int64(max(time.Since(startedAt), time.Millisecond))

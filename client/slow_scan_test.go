@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // sendBody ends the response after 15 s, as a node does.
@@ -26,6 +28,15 @@ func (link sharedLink) sendBody(received receivedRequest, body []byte) behaviour
 			}
 		}
 	}
+}
+
+// sendLargeChanges adds the size of the largest value to each response of source that has a change.
+func (link sharedLink) sendLargeChanges(source *fakeFeed, received receivedRequest) behaviour {
+	response := httptest.NewRecorder()
+	if source.respond(received.body)(response, nil); strings.Contains(response.Body.String(), `"key"`) {
+		response.Body.WriteString(strings.Repeat(" ", MaxValueSize))
+	}
+	return link.sendBody(received, response.Body.Bytes())
 }
 
 // runScansOverSlowLink uses a link that carries one value in about 8 s.
@@ -61,11 +72,7 @@ func TestFeedWithLargeResponsesCatchesUpOverASlowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link, source := sharedLink{make(chan struct{}, 1), 8 * millisecond}, &fakeFeed{changeCount: 2}
 		network := startFakeNetwork(t, 3, func(received receivedRequest) behaviour {
-			response := httptest.NewRecorder()
-			if source.respond(received.body)(response, nil); strings.Contains(response.Body.String(), `"key"`) {
-				response.Body.WriteString(strings.Repeat(" ", MaxValueSize))
-			}
-			return link.sendBody(received, response.Body.Bytes())
+			return link.sendLargeChanges(source, received)
 		})
 		feed, err := network.client.OpenFeed(FeedOptions{})
 		if err != nil {
@@ -78,4 +85,42 @@ func TestFeedWithLargeResponsesCatchesUpOverASlowLink(t *testing.T) {
 		}
 		t.Logf("the feed caught up in %v", time.Since(startedAt))
 	})
+}
+
+// The window has room for one of 7 parts after its reduction. The first part's shards go down, at once or within a download.
+func TestUnavailableShardsDoNotHoldTheDownloadWindow(t *testing.T) {
+	for _, outageDelay := range []time.Duration{0, 5 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			link, source, startedAt := sharedLink{make(chan struct{}, 1), 8 * millisecond}, &fakeFeed{changeCount: 2}, time.Now()
+			network := startFakeNetwork(t, 3, func(received receivedRequest) behaviour {
+				var request publicapi.ChangesRequest
+				_ = json.Unmarshal(received.body, &request) // The source checks it.
+				if cursor, _ := publicapi.DecodeCursor(request.Cursor); request.Cursor != "" && cursor.Shards[0].Shard == 1 && time.Since(startedAt) >= outageDelay {
+					return sendProblem(publicapi.ErrUnavailable, "")
+				}
+				return link.sendLargeChanges(source, received)
+			})
+			feed, err := network.client.OpenFeed(FeedOptions{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer feed.Close()
+			consumer := &feedConsumer{T: t, feed: feed, versions: map[string]uint64{}}
+			for changeCount, changedAt := 0, startedAt; changeCount < 2*(feedShardCount-3); {
+				if err := consumer.readBatch(); err == nil && len(consumer.last.Changes) > 0 {
+					changeCount, changedAt = changeCount+len(consumer.last.Changes), time.Now()
+				}
+				if gap := time.Since(changedAt); gap > time.Minute {
+					t.Fatalf("with an outage after %v, no change followed the first %d for %v", outageDelay, changeCount, gap)
+				}
+			}
+			// A caught-up part must still get its turn.
+			source.update(func() { source.changeCount++ })
+			for writtenAt := time.Now(); consumer.versions[strconv.Itoa(feedShardCount)] < 3; {
+				if _ = consumer.readBatch(); time.Since(writtenAt) > 90*time.Second {
+					t.Fatalf("with an outage after %v, a new change took over 90 s", outageDelay)
+				}
+			}
+		})
+	}
 }

@@ -11,3 +11,20 @@ Fixed. **Found by** an independent test of the clients, `feed_stalls_on_slow_lin
 **Cost.** Each reduction of the window discards up to 14 s of downloads, and the parts then poll in turn until fast responses have enlarged it.
 
 **Test.** `TestFeedWithLargeResponsesCatchesUpOverASlowLink`.
+
+## One unavailable shard then stopped the others
+
+**Found by** an independent test of that fix, `down_shard_holds_feed_window` and `outage_during_download_stops_feed`. The previous release did not have it.
+
+**Symptom.** With one of 4 shards down and a reduced window, the feed printed 0 of 12 readable changes in 270 s, and left the link idle.
+
+**Cause.** A request kept its share of the window through all retries, for 2 minutes, although it got only 503s. A 503 after an interrupted download also counted as a slow link.
+
+**Fix.** A request that is refused 5 s or more after it got its share, and has no download in progress, releases that share and continues. A refusal without a download reduces no window. Scans follow the same rule.
+The first script now gets 10 of 10 changes in 125 s, with no idle link, and in the second a write arrives within 1.6 s.
+
+**Rejected, by reasoning.** Ending the request at a refusal would cancel a hedge that a slow, healthy node is about to answer. Releasing at the first refusal would let one faulty node overfill the link.
+
+**Cost.** Each unavailable part still holds the window for about 5 s of each timeout. Its first response after the outage is outside the window, and can make one download too slow.
+
+**Test.** `TestUnavailableShardsDoNotHoldTheDownloadWindow`.

@@ -79,6 +79,11 @@ func (d *Downloads) RecordEnd(id int) {
 	}
 }
 
+// IsInProgress reports whether part of a response has arrived, and its attempt has not ended.
+func (d *Downloads) IsInProgress() bool {
+	return slices.ContainsFunc(d.all, func(running *download) bool { return !running.isEnded })
+}
+
 // endDuplicates compares received with each other steady download. The winner measures its rate anew, without the loser's share.
 func (d *Downloads) endDuplicates(received *download, now time.Duration) {
 	projectEnd := func(compared *download) time.Duration {
