@@ -175,6 +175,19 @@ func TestPlaybookStartsANodeWithoutAnIdentityOnlyIfOneIsUnreachable(t *testing.T
 	}
 }
 
+func TestPlaybookStartsNoNodeIfItsTokenIsRefused(t *testing.T) {
+	t.Parallel()
+	event, output := runStubUpgrade(t, listHealthyNodes(), "localhost,node4", "an obstacle", func(directory string) {
+		refusingProgram := strings.Replace(stubProgram, `"status --json")`, `"status --json") echo "HTTP 401" >&2; exit 1;`, 1)
+		requireNoError(t, os.WriteFile(filepath.Join(directory, "shiftkv"), []byte(refusingProgram), 0o700))
+		requireNoError(t, os.Mkdir(filepath.Join(directory, "node4", "pebble"), 0o700))
+		requireNoError(t, os.WriteFile(filepath.Join(directory, "node4", "pebble", "LOCK"), nil, 0o600))
+	})
+	if event != "" || !strings.Contains(string(output), "another reason than an outage") {
+		t.Errorf("got the event %q, expected none, and a message on the failed request:\n%s", event, output)
+	}
+}
+
 func TestPlaybookStartsNoNodeIfItsLimitSkipsTheRequestForTheStatus(t *testing.T) {
 	t.Parallel()
 	event, output := runStubUpgrade(t, listHealthyNodes(), "node4", "an obstacle", func(string) {})

@@ -11,6 +11,8 @@ Approving every unreachable node was rejected, because it would worsen [another 
 
 **A regression of that fix,** found by an independent test of it: `--limit` without `localhost` skipped the request for the status, so the playbook installed a program on a stopped node before any check.
 It now refuses such a limit (`TestPlaybookStartsNoNodeIfItsLimitSkipsTheRequestForTheStatus`).
+A later test reached the same start with a revoked token, a missing command line and `--limit 127.0.0.1`, because any absence of the status counted as an outage.
+The start now needs a fact that only a request without an answer sets (`TestPlaybookStartsNoNodeIfItsTokenIsRefused`). A wrong URL still looks like an outage.
 
 **Tests.** `TestPlaybookStartsStoppedNodesThatAGroupNeeds` and `TestPlaybookRestartsNoReachableNodeWithoutAnApproval` run the playbook with a stub command line.
 
@@ -20,7 +22,7 @@ An independent test of that fix found that the playbook still started nobody wit
 
 | Case | Evidence that the start stops nothing, besides a missing process |
 |---|---|
-| The status fails, because under half of the nodes can confirm the token. | No process has the lock of the node's database. A wrong token gives the same failure, so the missing process alone would not do. |
+| The status fails, because under half of the nodes can confirm the token. | No process has the lock of the node's database. A wrong URL gives the same failure, so the missing process alone would not do. |
 | The data directory is missing or unused, so the node's ID is unknown. | The cluster has an unreachable node for each such host, beyond those that other hosts account for. |
 
 The first version read the roster before the second kind of start. With 3 of 5 down and one of their directories moved aside, it started two nodes, whose groups waited for the third, and exited with 2.

@@ -12,27 +12,29 @@
         fail_msg: Pass -e shiftkv_program=PATH, with the absolute path of the shiftkv program to install.
         quiet: true
 
-    - name: Record that this play has run
-      ansible.builtin.set_fact:
-        has_requested_state: true
-
     - name: Read the state, if the cluster answers
       block:
         - name: Read the state
           ansible.builtin.import_tasks: tasks/read_status.yaml
       rescue:
-        - name: Continue without it
-          ansible.builtin.debug:
-            msg: The cluster may need its stopped nodes to answer. The request is repeated after their start.
+        - name: Require that the command line has run with an accepted token
+          ansible.builtin.assert:
+            that: status_document.rc == 1 and status_document.stderr is not search('HTTP 40[13]|no token|token file|no administration URL')
+            fail_msg: The request for the status has failed for another reason than an outage.
+            quiet: true
+
+        - name: Continue without it, because the cluster may need its stopped nodes to answer
+          ansible.builtin.set_fact:
+            is_cluster_unavailable: true
 
 - name: Copy the program, start the stopped nodes, and find the pending ones
   hosts: shiftkv
   gather_facts: false
   vars_files: [defaults.yaml]
   tasks:
-    - name: Require the first play, whose absence would look like a cluster that does not answer
+    - name: Require the result of the first play
       ansible.builtin.assert:
-        that: hostvars.localhost.has_requested_state is defined
+        that: hostvars.localhost.cluster is defined or hostvars.localhost.is_cluster_unavailable is defined
         fail_msg: Add localhost to --limit, because the state of the cluster is read there.
         quiet: true
 
@@ -84,7 +86,7 @@
 
     - name: Start the stopped nodes of a cluster that has not answered
       ansible.builtin.include_tasks: tasks/start_without_cluster.yaml
-      when: hostvars.localhost.cluster is not defined
+      when: hostvars.localhost.is_cluster_unavailable is defined
 
     - name: Share the state of the cluster
       ansible.builtin.set_fact:
