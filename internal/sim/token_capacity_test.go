@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -74,6 +75,29 @@ func TestMemoryLimitBoundsTheTokens(t *testing.T) {
 	f.require(tokenCount >= minCount, "the catalog was full at %d tokens", tokenCount)
 	// The replacement of a token, as in an offboarding, still works.
 	f.updateCatalog(api.CatalogUpdate{PutTokens: update.PutTokens, DeleteTokens: []wire.Digest{sha256.Sum256([]byte("0"))}})
+}
+
+func TestSuccessorWithTheSameMemoryLimitImportsAFullCatalog(t *testing.T) {
+	config := newConfig()
+	config.NodeCount, config.MemoryLimit, config.Settings.EpochDuration = 1, 128<<20, time.Hour
+	f := startFixture(t, config)
+	const importerID = "fedcba9876543210"
+	// Without the importer's fields, a creation of these tokens fits.
+	tokens := make([]wire.Token, 42_000)
+	for index := range tokens {
+		tokens[index] = wire.Token{
+			Hash: sha256.Sum256(fmt.Append(nil, index)), Roles: wire.RoleWrite, Prefix: "newsroom.example.org/", Holder: "editor@newsroom.example.org",
+			Issuer: "operator@example.org", CreatedAt: f.Genesis.CreatedAt, Ancestors: "0123456789abcdef", AncestorLineages: "0123456789abcdef",
+			LocalAncestors: importerID, LocalAncestorLineages: importerID, Importers: "cluster-init",
+		}
+	}
+	// The second pass replaces each record, as a final import does.
+	for range 2 {
+		for batch := range slices.Chunk(tokens, 14_000) {
+			f.readCurrentCatalog()
+			f.updateCatalog(api.CatalogUpdate{PutTokens: batch, IsImport: true})
+		}
+	}
 }
 
 // At this memory_limit, 180,000 tombstones would fill the catalog by themselves.

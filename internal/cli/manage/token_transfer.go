@@ -140,7 +140,11 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 	}
 	if request.IsDryRun = options.isDryRun; !request.IsDryRun {
 		if total, err = s.sendTokenRecords(ctx, request, records); err != nil {
-			return fmt.Errorf("import the tokens: %w", err)
+			if err = fmt.Errorf("import the tokens: %w", err); isFinal {
+				// A full catalog must not keep the tokens that the predecessor has revoked.
+				err = errors.Join(err, s.revokeProvisionalTokens(ctx, records, false))
+			}
+			return err
 		}
 	}
 	if len(total.UndecidedIDs) > 0 {

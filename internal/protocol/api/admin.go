@@ -100,6 +100,8 @@ type CatalogUpdate struct {
 	Dependencies    []string
 	// RequiresVersion keeps admin.Service from narrowing the condition on ExpectedVersion.
 	RequiresVersion bool
+	// IsImport means that PutTokens come from a predecessor, in which their records were smaller.
+	IsImport bool
 	// IsSizeLimited subjects the tombstones of DeleteTokens to the limit of a replacement, because they may free no space.
 	IsSizeLimited bool
 	// Subjects names what an administrative action decides on, even if it changes nothing.

@@ -11,6 +11,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
+// importReserveDivisor gives imported tokens the room for their importer's chain, which adds about 7% to a token's weight.
+const importReserveDivisor = 8
+
 // GetCatalog implements api.Operations.
 func (c *Coordinator) GetCatalog(isLinearizable bool, done func(api.Catalog, error)) {
 	finish := func(err error) { done(c.directory.Catalog.GetSnapshot(), err) }
@@ -27,8 +30,12 @@ func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Ver
 	change := directory.EncodeChange(update)
 	switch {
 	case len(update.PutTokens) > 0:
+		memoryLimit := c.config.MemoryLimit
+		if update.IsImport {
+			memoryLimit += memoryLimit / importReserveDivisor
+		}
 		// Concurrent updates plan with the same free space, so the system shard checks it again.
-		change.Records, change.SizeLimit = c.directory.Catalog.PlanCapacityForTokens(change.Records, c.config.MemoryLimit)
+		change.Records, change.SizeLimit = c.directory.Catalog.PlanCapacityForTokens(change.Records, memoryLimit)
 		if change.SizeLimit == 0 && (len(update.DeleteTokens) == 0 || !c.directory.Catalog.HasCapacityForReplacement(change.Records)) {
 			done(0, api.ErrShardFull)
 			return

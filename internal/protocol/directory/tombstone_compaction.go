@@ -48,6 +48,10 @@ func (c *Catalog) PlanCapacityForTokens(records []wire.Record, memoryLimit int64
 	c.visitRecords("", func(record wire.Record) { total = total.addRecord(&record, memoryLimit) })
 	for _, record := range records {
 		total = total.addRecord(&record, memoryLimit)
+		// The final import of a token replaces its provisional record.
+		if stored, exists := c.records.Get(record.Key); exists && !stored.IsTombstone && !record.IsTombstone {
+			total = recordSum{total.size - page.GetRecordSize(&stored), total.weight - computeRecordWeight(&stored, memoryLimit)}
+		}
 	}
 	if total.weight <= CreationSizeLimit {
 		return records, total.computeSizeLimit()

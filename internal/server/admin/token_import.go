@@ -124,15 +124,13 @@ func checkTokenSource(catalog api.Catalog, clusterID string) error {
 		return adminapi.ErrRefused.WithDetail("the tokens are from cluster %.32s, but this cluster directly succeeds %s", clusterID, predecessors[0])
 	case catalog.Settings.Format < wire.SafetyFormat:
 		return adminapi.ErrRefused.WithDetail(`format %d cannot record who imported a token: run "shiftkv upgrade finalize" first`, catalog.Settings.Format.Resolve())
-	case catalog.History.GetCompactionVersion() != 0:
-		return adminapi.ErrRefused.WithDetail("the catalog has dropped revocations, which the import could undo")
 	}
 	return nil
 }
 
 // planTokenImport skips each token that a recorded revocation selects. An offboarding has reviewed only the stored
 // tokens, so after one it also skips the others, unless isKept has them or an ancestor. A token that may have been
-// revoked needs its own ID in isKept.
+// revoked needs its own ID in isKept, as every new one does once a compaction has dropped revocations.
 func planTokenImport(catalog api.Catalog, tokens []wire.Token, isKept idSet) (update api.CatalogUpdate, result adminapi.ImportedTokens) {
 	// A record must not share an ID with another token, or its descendants would count as those of that token.
 	storedTokens, isUsed, isUsedWithPrefix := make(map[wire.Digest]*wire.Token, len(tokens)), idSet{}, idSet{}
@@ -140,6 +138,7 @@ func planTokenImport(catalog api.Catalog, tokens []wire.Token, isKept idSet) (up
 		storedTokens[token.Hash] = nil
 	}
 	revocations, hasOffboarded := loadRecordedRevocations(catalog.History), getKeyCutoff(catalog) != 0
+	hasDroppedRevocations := catalog.History.GetCompactionVersion() != 0
 	addStoredToken := func(token wire.Token) {
 		if _, isRequested := storedTokens[token.Hash]; isRequested {
 			storedTokens[token.Hash] = new(token)
@@ -171,7 +170,7 @@ func planTokenImport(catalog api.Catalog, tokens []wire.Token, isKept idSet) (up
 			result.ConflictingIDs = append(result.ConflictingIDs, GetTokenID(token.Hash))
 		case slices.ContainsFunc(getOwnIDs(token), func(id string) bool { return isUsed[id] }):
 			result.RevokedCount++
-		case !isKept[GetTokenID(token.Hash)] && (revocations.maySelectToken(token) || hasOffboarded && !isKept.containsAny(token.Ancestors.GetIDs())):
+		case !isKept[GetTokenID(token.Hash)] && (hasDroppedRevocations || revocations.maySelectToken(token) || hasOffboarded && !isKept.containsAny(token.Ancestors.GetIDs())):
 			result.UndecidedIDs = append(result.UndecidedIDs, GetTokenID(token.Hash))
 		default:
 			result.StoredCount++
@@ -179,7 +178,7 @@ func planTokenImport(catalog api.Catalog, tokens []wire.Token, isKept idSet) (up
 			addStoredToken(token)
 		}
 	}
-	update.Dependencies = listImportDependencies(catalog.History, update.PutTokens)
+	update.Dependencies, update.IsImport = listImportDependencies(catalog.History, update.PutTokens), true
 	return update, result
 }
 

@@ -38,6 +38,21 @@ func (truncatedBackend) GetCatalog(_ bool, done func(api.Catalog, error)) {
 	done(api.Catalog{Tokens: slices.Values([]wire.Token{rootToken}), History: truncatedHistory{}}, nil)
 }
 
+func TestImportAfterATombstoneCompactionListsOnlyTheNewTokens(t *testing.T) {
+	stored, absent := issueToken(t, predecessorRootToken, "stored", wire.RoleWrite), issueToken(t, predecessorRootToken, "absent", wire.RoleWrite)
+	catalog := getTableCatalog(newTableBackend(rootToken, stored))
+	catalog.History, catalog.Succession.Predecessors = truncatedHistory{catalog.History}, []string{modelPredecessorID}
+	if err := checkTokenSource(catalog, modelPredecessorID); err != nil {
+		t.Fatal(err)
+	}
+	for keptID, expectedCount := range map[string]int{"": 1, GetTokenID(absent.Hash): 0} {
+		update, result := planTokenImport(catalog, []wire.Token{stored, absent}, idSet{keptID: true})
+		if len(result.UndecidedIDs) != expectedCount || len(update.PutTokens) != 1-expectedCount {
+			t.Errorf("with keep_tokens=%q, the result is %+v, expected %d undecided tokens", keptID, result, expectedCount)
+		}
+	}
+}
+
 func TestCreationFromBeforeTheTombstoneCompactionCannotBeResumed(t *testing.T) {
 	service := &Service{Backend: truncatedBackend{}}
 	specification := adminapi.TokenSpecification{SHA256: strings.Repeat("ab", 32), Roles: []string{"write"}}
