@@ -30,8 +30,8 @@ type HolderSet struct {
 	minOutsideCounts []int
 	// leavingZones has the zone of each node that is being removed, or 0 if that zone has no active node.
 	leavingZones []uint16
-	// drainingNodes is sorted.
-	drainingNodes []wire.NodeID
+	// leavingNodes is sorted.
+	leavingNodes []wire.NodeID
 	// requiredCount is GetRequiredCopyCount for the set.
 	requiredCount int
 	// withAbsent is the set that also has the absent nodes.
@@ -45,8 +45,10 @@ type HolderSet struct {
 func NewHolderSet(nodes []wire.Node, absent []wire.NodeID, copyCount int, version wire.Version) *HolderSet {
 	set, zoneNumbers := &HolderSet{zoneSizes: []int{0}, copyCount: copyCount}, map[string]uint16{}
 	for _, node := range nodes {
+		if node.IsLeaving() {
+			set.leavingNodes = append(set.leavingNodes, node.ID)
+		}
 		if node.IsDraining {
-			set.drainingNodes = append(set.drainingNodes, node.ID)
 			continue
 		}
 		if zoneNumbers[node.Zone] == 0 {
@@ -191,15 +193,15 @@ func (s *HolderSet) DependsOnLeavingNodes(holders wire.Holders) bool {
 	return s.withAbsent.countOutsideZone(nodes, 0) < GetMajority(min(len(nodes), s.withAbsent.TargetCount))
 }
 
-// IsDrained reports that a node is being removed, that a repair could omit every draining node from holders, and that
-// the other nodes, absent or not, have most of the copies. An object that lists no draining node needs no reachable copy.
+// IsDrained reports that a node is being removed, that a repair could omit every leaving node from holders, and that
+// the other nodes, absent or not, have most of the copies. An object that lists no leaving node needs no reachable copy.
 func (s *HolderSet) IsDrained(holders wire.Holders) bool {
 	if !s.HasLeavingNodes() {
 		return false
 	}
 	remaining := slices.DeleteFunc(holders.GetNodes(), func(node wire.NodeID) bool {
-		_, isDraining := slices.BinarySearch(s.drainingNodes, node)
-		return isDraining
+		_, isLeaving := slices.BinarySearch(s.leavingNodes, node)
+		return isLeaving
 	})
 	return s.MayReplaceHolders(holders.GetNodes(), remaining) && s.withAbsent.countOutsideZone(remaining, 0) >= GetMajority(s.withAbsent.TargetCount)
 }

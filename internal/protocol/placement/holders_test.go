@@ -40,6 +40,18 @@ func TestZoneSpreadAtMostDoublesTheMeanLoadOfASmallZone(t *testing.T) {
 	}
 }
 
+func TestNodeWhoseRemovalWasCancelledNeedsNoRepair(t *testing.T) {
+	nodes := []wire.Node{{ID: 0, IsDraining: true}, {ID: 1, IsDraining: true, PendingSteps: wire.StepJoin}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}, {ID: 6}}
+	absent := []wire.NodeID{4, 5, 6}
+	set := NewHolderSet(nodes, absent, 5, 1)
+	if !set.IsDrained(wire.NewHolders([]wire.NodeID{1, 4, 5, 6})) {
+		t.Error("an object that lists no leaving node is not drained")
+	}
+	if set.IsDrained(wire.NewHolders([]wire.NodeID{1, 5, 6})) {
+		t.Error("the copy on a node that has not joined again counts towards a majority")
+	}
+}
+
 // Node 0 of 6 is leaving, so a write needs 3 copies.
 func TestDrainedObjectListsNoDrainingNodeOrHasTheCopiesOfAWrite(t *testing.T) {
 	nodes := []wire.Node{{ID: 0, IsDraining: true}, {ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
