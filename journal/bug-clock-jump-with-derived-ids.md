@@ -36,6 +36,8 @@ Three things had relied on a floor that never returns, and a duplicate of either
 **Cost.** Each command looks up its IDs in at most 8 ranges. The shard refuses all writes for about 20 minutes after the clocks are corrected, and writes without an ID for 19 more. Every earlier ID is then `expired`.
 
 **What remains.** If writers had the wrong time too, the shard refuses new IDs when that time comes, for as long as those writers had used it. `status --check` reports that. Telling those IDs from new ones would need every result.
+Results that are under 3 hours ahead are not evicted, so after a shorter jump a full shard stays full until that time (`short_clock_jump_fills_shard`, from a later test).
+A smaller lead was not tried: ranges within an hour merge, so the eviction could expire IDs of the near future. `TestResultsOfAShortClockJumpLeaveTheShard` is the expected failure.
 No correction is possible if the floor passed the present before the finalization of format 8, or if a restore or a waiver ran meanwhile.
 
 **Tests.** `TestWritesDuringAClockJumpKeepTheFloorInThePast`, `TestFloorCatchesUpBeforeWritesWithoutAnIDFillTheShard` and `TestWritesResumeAfterAClockJumpThatFilledAShard`.

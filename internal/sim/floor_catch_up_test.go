@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -143,6 +144,22 @@ func TestResultsOfAClockJumpLeaveTheShard(t *testing.T) {
 	f.requireResolution(0, write, api.OutcomeSaved)
 	_, err := f.sendWithoutID(0)
 	f.require(err == nil, "a write without an ID returned %v", err)
+}
+
+func TestResultsOfAShortClockJumpLeaveTheShard(t *testing.T) {
+	const jump = 2 * time.Hour
+	f := startJumpedFixture(t, jump)
+	f.stepEveryClock(jump, false)
+	f.RunFor(6 * time.Second)
+	f.saveVia(0, f.NewPut(0, inlineSize))
+	f.RunFor(time.Minute)
+	f.stepEveryClock(-jump, false)
+	f.RunFor(21 * time.Minute)
+	var violation error
+	if resultCount := f.getStatus().ResultCount; resultCount > 2 {
+		violation = fmt.Errorf("%d results remain 21 minutes after the correction", resultCount)
+	}
+	knownbug.ExpectFailure(t, "bug-clock-jump-with-derived-ids", violation)
 }
 
 // The clocks step back into an hour in which the shard had no write.

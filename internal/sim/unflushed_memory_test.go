@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
@@ -77,4 +78,26 @@ func TestUnflushedRecordsFitInTheMemoryLimitOfASmallerMember(t *testing.T) {
 	f.Restart(2)
 	f.RunFor(10 * time.Second)
 	knownbug.ExpectFailure(t, "bug-shard-state-ignores-memory-limit", f.fillShards())
+}
+
+// No shard flushes, so each stored object is a segment.
+func TestChangesWaitBehindAFreshValueOnlyWithinTheirShareOfMemory(t *testing.T) {
+	t.Parallel()
+	for shardCount, expectsSegments := range map[int]bool{8: false, 48: true} {
+		config := newConfig()
+		config.NodeCount, config.Tuning.GroupSize, config.ShardCount, config.MemoryLimit = 3, 3, shardCount, minMemoryLimit
+		config.Tuning.LargeGroupSize, config.Tuning.RecentBudget, config.Settings.EpochDuration = 1, math.MaxInt32, time.Hour
+		f, putCount := &unflushedFixture{fixture: startFixture(t, config)}, 0
+		recordMessages(f.fixture, func(message, *wire.PutRequest) bool {
+			putCount++
+			return false
+		})
+		f.putKeys(history.KeyIndex(10*shardCount), freshValueSize)
+		// Each tail gets about 450 KB.
+		for range 2 * shardCount {
+			f.writeBatch(f.Genesis.Tokens[0].Hash)
+		}
+		f.RunFor(5 * time.Second)
+		f.require(putCount > 0 == expectsSegments, "%d shards sent %d puts", shardCount, putCount)
+	}
 }

@@ -38,7 +38,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 	shared, shardCount := services{endpoint, shards, objects, groups}, shards.GetShardCount()+1
 	return &Feed{
 		Reader: Reader{shared}, Refiller: Refiller{services: shared},
-		keeper:  keeper{services: shared, segmentSize: segmentSize, nextPlanAt: make([]time.Duration, shardCount)},
+		keeper:  keeper{services: shared, store: store, segmentSize: segmentSize, nextPlanAt: make([]time.Duration, shardCount)},
 		mover:   mover{services: shared, nextPlanAt: make([]time.Duration, shardCount), passes: make([]movePasses, shardCount)},
 		expirer: expirer{services: shared, store: store, collector: collector, nextPlanAt: make([]time.Duration, shardCount)},
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -30,6 +31,7 @@ const (
 // keeper moves the tails of this node's shards to segments. If it falls far behind, the leader delays writes.
 type keeper struct {
 	services
+	store       *tstore.Store
 	segmentSize int
 	// nextPlanAt is indexed by shard. It is the maximum duration while an update of that shard is running.
 	nextPlanAt []time.Duration
@@ -86,7 +88,7 @@ func (k *keeper) hasTurn(state *index.State, isLeader bool) bool {
 
 // selectRuns returns the oldest changes of the tail, in runs that each fill a segment or reach that of an import. They
 // end before the first fresh value that is still current, because a value offload will store that anyway, unless the
-// tail is too long to wait.
+// tail is too long to wait, for the shard or for this node's memory.
 func (k *keeper) selectRuns(state *index.State, isLeader bool) (runs [][]wire.Change) {
 	log := state.GetChangeLog()
 	remainingSize := log.GetTailSize()
@@ -101,9 +103,9 @@ func (k *keeper) selectRuns(state *index.State, isLeader bool) (runs [][]wire.Ch
 		return nil
 	}
 	var run []wire.Change
-	runSize := 0
+	runSize, mayWait := 0, !k.store.ExceedsIdleTailShare(state)
 	log.AscendTail(0, func(change wire.Change) bool {
-		if index.GetFreshValueSize(&change.Record) > 0 && remainingSize < segmentSize+k.segmentSize*maxSizeFactor {
+		if mayWait && index.GetFreshValueSize(&change.Record) > 0 && remainingSize < segmentSize+k.segmentSize*maxSizeFactor {
 			if current := state.FindRecent(change.Record.Key); current != nil && current.Version == change.Record.Version {
 				return false
 			}

@@ -43,6 +43,15 @@ func (s *Store) getCompactionBytes(g *group) int {
 // recentMemoryDivisor gives the budget for the unflushed records and changes of a node's groups.
 const recentMemoryDivisor = 4
 
+// idleTailMemoryDivisor gives the budget for the changes that wait behind fresh values in a node's groups.
+const idleTailMemoryDivisor = 8
+
+// ExceedsIdleTailShare reports that the tail of state, without its fresh values, takes over an equal share of that budget.
+func (s *Store) ExceedsIdleTailShare(state *index.State) bool {
+	_, tailSize := state.EstimateUnflushedMemory()
+	return s.config.MemoryLimit != 0 && int64(tailSize-state.GetFreshSize())*int64(len(s.groups)) > s.config.MemoryLimit/idleTailMemoryDivisor
+}
+
 // minTailLimit is the least that index.MaxTailSize is lowered to. Its half, the limit for imports, must exceed
 // index.MaxIdleTailSize, or an import and the keeper would wait for each other.
 const minTailLimit = 2 * (index.MaxIdleTailSize + 2*index.DefaultImportSegmentSize)
