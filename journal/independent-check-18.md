@@ -1,7 +1,7 @@
 # The checks of the fixes for memory, jobs, small clusters and clocks
 
 Independent tests ran unchanged programs as separate processes: three at 823e91b0, and six after the fixes. [The index](README.md#finds-since-baf784b5) has their finds.
-[The patch](independent-check-18.patch) adds the scripts of all but the last to those of [the earlier checks](independent-check-17.md). They take the program from `SHIFTKV`, and have not run from the patch's directories.
+[The patch](independent-check-18.patch) adds their scripts to those of [the earlier checks](independent-check-17.md). They take the program from `SHIFTKV`, and [one command](adapted-scripts/README.md) runs them all.
 
 | Part | Finds | Caused by these fixes | What passed |
 |---|---|---|---|
