@@ -25,7 +25,19 @@ func (source ClusterSource) OpenFeed(cursor string) (Feed, error) {
 
 // CreateBackup implements Source.
 func (source ClusterSource) CreateBackup(ctx context.Context, path string) (backup.Summary, error) {
-	return backup.Create(ctx, source.Cluster, path, source.Key, false, func(int) {})
+	// The cluster may have become a successor since the follower's start.
+	cluster := source.Cluster
+	err := cluster.RunRequest(ctx, func(ctx context.Context) error {
+		current, err := cluster.Client.GetSharding(ctx)
+		if err == nil && current.ClusterID == cluster.Sharding.ClusterID {
+			cluster.Sharding = current
+		}
+		return err
+	})
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	return backup.Create(ctx, cluster, path, source.Key, false, func(int) {})
 }
 
 // GetNewestWriteTime implements Source.

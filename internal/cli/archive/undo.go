@@ -170,6 +170,9 @@ func (a *Archive) prepareUndo(ctx context.Context, source Source, clusterID stri
 	if planner.known, planner.unverified, err = loadLineages(a.directory, a.key); err != nil {
 		return nil, err
 	}
+	if planner.movedAt, err = planner.findMoveTime(ctx); err != nil {
+		return nil, err
+	}
 	return planner, planner.selectTokens(ctx, source)
 }
 

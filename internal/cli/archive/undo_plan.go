@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
@@ -33,6 +34,8 @@ type undoPlanner struct {
 	taintedMutex  sync.Mutex
 	// periods are those that can have a change to undo.
 	periods []undoPeriod
+	// movedAt is the result of findMoveTime.
+	movedAt time.Time
 }
 
 // undoPeriod is the part of a period that an undo reads.
@@ -97,7 +100,10 @@ func (planner *undoPlanner) selectTokens(ctx context.Context, source Source) err
 		return err
 	}
 	result.ValidTokenIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(current)), func(id string) bool { return !planner.isSelected[id] })
-	result.Gaps = planner.archive.manifest.listGapsSince(getLaterTime(options.Since, planner.known.findFirstCreation(options.TokenIDs)))
+	since := getLaterTime(options.Since, planner.known.findFirstCreation(options.TokenIDs))
+	if result.Gaps = planner.archive.manifest.listGapsSince(since); planner.movedAt.After(since) {
+		result.Gaps = append(result.Gaps, Gap{Until: planner.movedAt, Cause: moveGapCause})
+	}
 	return nil
 }
 
