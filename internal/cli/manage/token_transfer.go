@@ -124,7 +124,10 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 	}
 	request := adminapi.ImportTokensRequest{ClusterID: snapshot.ClusterID, SuccessorID: snapshot.SuccessorID, AcceptsLaterRevocations: options.acceptsLaterRevocations}
 	request.IsRetirementPending, request.RetiredPredecessors = snapshot.IsRetirementPending, snapshot.RetiredPredecessors
-	request.Jobs, request.Restores, request.KeepTokens, request.IsDryRun = snapshot.Jobs, snapshot.Restores, options.keptIDs, true
+	// A program of format 7 records no jobs, and refuses these fields.
+	if request.KeepTokens, request.IsDryRun = options.keptIDs, true; node.ProgramFormat >= wire.SafetyFormat {
+		request.Jobs, request.Restores = snapshot.Jobs, snapshot.Restores
+	}
 	// The node checks every token before the first change.
 	total, err := s.sendTokenRecords(ctx, request, records)
 	if err == nil && len(revocation.IDs)+len(revocation.Holders) > 0 {
