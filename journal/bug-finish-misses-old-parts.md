@@ -6,7 +6,12 @@ Partly open. An independent test of repeated commands saw it once.
 
 **Fix.** In format 8, a finish needs the record of every part, or `--parts-succeeded`. `TestFinishNoticesAMissingPartOfThePreviousRelease` shows it.
 
-**Open.** Before the finalization no part can leave a record, so every finish would need the flag, and the documented sequence would fail during an upgrade.
+**Second fix.** Before the finalization no part can leave a record, but every shard counts its stored keys, and keys hash uniformly. So a finish fails if chance would leave that many shards empty with a probability below 10^-9.
+For one of two parts, that takes 31 stored keys with 2 shards, and about 280 with 256. It needs nothing of the parts or the nodes, and was run with both of the previous release. `TestFinishNoticesAMissingPartOfALargeInputBeforeTheFinalization` shows it.
+
+**Cost.** Such a finish lists each shard's runs. It needs `--parts-succeeded` if some shards rightly store nothing of a large input, as with `--if-absent` after an aborted import of one part.
+
+**Open.** A smaller input, a part that has stored some keys in each of its shards before it failed, and a finish by a token that cannot list the import all pass. A flag for every finish would fail the documented sequence during an upgrade.
 There the operator checks each part's exit code, as in the previous release. `TestFinishNoticesAMissingPartBeforeTheFinalization` is the expected failure.
 
 **Why no finish can close it.** Take one import whose part 2/2 has succeeded with no key to store, and one whose part 2/2 never ran. At format 7, a part changes nothing but keys and counts, and a renewal time that part 1/2 can equal.

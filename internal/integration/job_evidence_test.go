@@ -387,6 +387,27 @@ func TestFinishNoticesAMissingPartBeforeTheFinalization(t *testing.T) {
 	knownbug.ExpectFailure(t, "bug-finish-misses-old-parts", violation)
 }
 
+func TestFinishNoticesAMissingPartOfALargeInputBeforeTheFinalization(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 4)
+	endpoints := "--endpoints=" + cluster.startProxyWithoutJobs(cluster.Nodes[0].URL)
+	var keys []string
+	for index := range 200 {
+		keys = append(keys, fmt.Sprint("key", index))
+	}
+	largeInput, smallInput := cluster.writeInput("large", "value", keys...), cluster.writeInput("small", "value", keys[0])
+	id := cluster.startImport()
+	cluster.requireRun(0, "", "import", largeInput, "--id", id, "--part", "1/2", endpoints)
+	cluster.requireRun(1, "none in 2 of 4 shards", "import", "finish", id, endpoints)
+	cluster.requireRun(0, "", "import", largeInput, "--id", id, "--part", "2/2", endpoints)
+	cluster.requireRun(0, "It stored 200 keys", "import", "finish", id, endpoints)
+
+	// A small input has no key in some shards.
+	id = cluster.startImport()
+	cluster.requireRun(0, "", "import", smallInput, "--id", id, endpoints)
+	cluster.requireRun(0, "It stored 1 keys", "import", "finish", id, endpoints)
+}
+
 func TestEveryShardRecordsTheStartOfAnAge(t *testing.T) {
 	t.Parallel()
 	cluster := startBulkCluster(t, 3)

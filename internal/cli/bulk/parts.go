@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -35,6 +37,9 @@ func (cluster Cluster) CheckParts(ctx context.Context, run *client.ImportRun, ar
 	list, err := cluster.listJobs(ctx, run.Shards)
 	alias := publicapi.GetRunAlias(run.ID)
 	listed, exists := list.findJob(func(listed listedJob) bool { return listed.ID == run.ID || listed.ID == alias })
+	if err == nil && !list.recordsJobs && !arePartsComplete && listed.ShardCount == len(run.Shards) && listed.Refusal == "" {
+		return cluster.checkEmptyShards(ctx, listed)
+	}
 	// The finish itself reports a shard that has lost the run or its keys.
 	if err != nil || !list.recordsJobs || listed.isFinished || listed.IsAborted() || exists && listed.ShardCount < len(run.Shards) {
 		return err
@@ -58,4 +63,36 @@ func (cluster Cluster) CheckParts(ctx context.Context, run *client.ImportRun, ar
 		return fmt.Errorf("the parts that have succeeded cover only %d of %d shards. %s", listed.JobShardCount, len(run.Shards), advice)
 	}
 	return nil
+}
+
+// maxEmptyShardProbability is the probability below which shards without a key are the evidence of a missing part.
+const maxEmptyShardProbability = 1e-9
+
+// checkEmptyShards is CheckParts for a cluster that records no parts. Keys hash uniformly, so a large input has some in every shard.
+func (cluster Cluster) checkEmptyShards(ctx context.Context, run listedJob) error {
+	var emptyCount atomic.Int64
+	err := cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
+		list, err := cluster.listJobs(ctx, []int{shard})
+		if listed, exists := list.findID(run.ID); exists && listed.StoredCount == 0 {
+			emptyCount.Add(1)
+		}
+		return err
+	})
+	if err != nil || computeEmptyShardProbability(run.ShardCount, int(emptyCount.Load()), run.StoredCount) >= maxEmptyShardProbability {
+		return err
+	}
+	return fmt.Errorf("it has stored %d keys, but none in %d of %d shards, so a part may be missing. Run each part, which keeps later writes, and finish again. "+
+		"If all parts have exited with 0, add --parts-succeeded", run.StoredCount, emptyCount.Load(), run.ShardCount)
+}
+
+// computeEmptyShardProbability returns the union bound for the event that keyCount keys miss emptyCount of shardCount shards.
+func computeEmptyShardProbability(shardCount, emptyCount, keyCount int) float64 {
+	if keyCount == 0 {
+		return 1
+	}
+	logarithm := float64(keyCount) * math.Log1p(-float64(emptyCount)/float64(shardCount))
+	for index := range emptyCount {
+		logarithm += math.Log(float64(shardCount-index) / float64(index+1))
+	}
+	return math.Exp(logarithm)
 }
