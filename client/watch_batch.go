@@ -67,12 +67,16 @@ func startWatchBatch(watch *Watch, keys []*watchedKey, currentUntil time.Duratio
 
 func (batch *watchBatch) followKeys() {
 	connector := newStreamConnector(batch.watch.client, batch.watch.clock.getTime, batch.recordFailure)
-	for delay := time.Duration(0); ; {
+	for delay, rateHalvingCount := time.Duration(0), 0; ; {
 		stream := connector.openStream(batch.ctx, batch.buildRequest(), delay)
 		if stream == nil {
 			return
 		}
+		stream.rateHalvingCount = rateHalvingCount
 		provenAge, err := batch.readStream(stream)
+		if rateHalvingCount = min(rateHalvingCount+1, maxRateHalvingCount); stream.hasProof {
+			rateHalvingCount = 0
+		}
 		if provenAge >= stableStreamAge {
 			connector.resetBackoff()
 		}
@@ -191,7 +195,7 @@ func (batch *watchBatch) applyProof(stream *watchStream, provenAge time.Duration
 		stream.lapseCount++
 	}
 	// A proof from the future shows that the node's clock has gained on this one, which affects every later proof too.
-	stream.sentAt, stream.hasProof = min(stream.sentAt, now-provenAge), true
+	stream.sentAt, stream.hasProof, stream.rateHalvingCount = min(stream.sentAt, now-provenAge), true, 0
 	expiresAt := stream.sentAt + provenAge + maxProofAge
 	batch.currentUntil, batch.lastFailure = max(batch.currentUntil, expiresAt), errNoProof
 	stream.extendDeadline(expiresAt - now)

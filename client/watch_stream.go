@@ -28,6 +28,9 @@ const (
 	maxReconnectionJitter = time.Second
 	// minStreamRate, in bytes a second, keeps a stream whose proof waits behind a large value on a slow link.
 	minStreamRate = 8 << 10
+	// Each stream that ends without a proof halves that rate for the next, up to maxRateHalvingCount times, because the link
+	// may be slower, or be shared by several streams. Heartbeats stay below the result.
+	maxRateHalvingCount = 3
 )
 
 // watchStream is one response of /v1/watch. Its reads fail once neither proofs nor enough bytes have arrived.
@@ -40,6 +43,8 @@ type watchStream struct {
 	// lapseCount counts the proofs that had expired when the next arrived.
 	lapseCount int
 	hasProof   bool
+	// rateHalvingCount applies to minStreamRate until the first proof.
+	rateHalvingCount int
 	// deadline, without jitter, is zero until the first event begins.
 	deadline time.Time
 	jitter   time.Duration
@@ -145,7 +150,7 @@ func (stream *watchStream) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	size, err := stream.connection.Read(buffer)
-	stream.extendDeadline(min(time.Until(stream.deadline)+time.Duration(size)*time.Second/minStreamRate, maxProofAge))
+	stream.extendDeadline(min(time.Until(stream.deadline)+time.Duration(size<<stream.rateHalvingCount)*time.Second/minStreamRate, maxProofAge))
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = fmt.Errorf("%w: %w", errNoProof, os.ErrDeadlineExceeded)
 	}

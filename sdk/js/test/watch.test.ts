@@ -250,6 +250,19 @@ test("a stream lasts while a large value arrives slowly", async (t) => {
   assert.equal(streams.length, 1);
 });
 
+test("a value arrives over a link of 6 KB a second", async (t) => {
+  const { client, consumeWatch } = startStreams(t, [
+    async (stream) => {
+      for (let text = formatChange("a", 1, "x".repeat(120_000)); text && !stream.isClosed; text = text.slice(6000)) {
+        stream.sendText(text.slice(0, 6000));
+        await sleepFor(1000);
+      }
+      await stream.sendHeartbeats();
+    },
+  ]);
+  assert.equal(await consumeWatch(client.watch(["a"])).collectEvents(45_000), "disconnected a=1 current");
+});
+
 for (const [name, blockStream] of Object.entries<Script>({
   silent: remainSilent,
   unavailable: (stream) => sleepFor(2000).then(() => stream.sendText(formatEvent("end", { problem: "unavailable" }))),

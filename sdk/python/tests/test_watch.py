@@ -125,6 +125,19 @@ class ScriptedWatchTest(unittest.TestCase):
         self.assertLess(version, 40)
         self.assertEqual(next(watch), Update({"a": create_item(version - 1)}, "current"))
 
+    def test_accepts_a_lower_rate_after_streams_without_a_proof(self):
+        self.enterContext(mock.patch("random.random", lambda: 0))
+        watch = self.enterContext(self.client.watch(["a"]))
+        for _ in range(3):
+            stream = self.accept_stream().send_headers()
+            stream.send_event("change")
+        stream = self.accept_stream().send_headers()
+        for _ in range(18):
+            stream.send_event("padding", text="x" * 400)
+            time.sleep(0.25)
+        stream.send_value("a", 1)
+        self.assertEqual(next(watch).changes or next(watch).changes, {"a": create_item(1)})
+
     def test_ignores_another_cluster(self):
         watch = self.enterContext(self.client.watch(["a"]))
         stream = self.accept_stream().send_headers(**{"Shiftkv-Cluster-Id": "f" * 32})

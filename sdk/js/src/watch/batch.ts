@@ -10,6 +10,7 @@ import { createNoProofError, decodeEnd, MAX_PROOF_AGE_MS, MAX_RECONNECTION_JITTE
 const MAX_CLOCK_DRIFT = 1e-4;
 const STABLE_STREAM_AGE_MS = 5000;
 const MAX_LAPSE_COUNT = 4;
+const MAX_RATE_HALVING_COUNT = 3;
 const MAX_RESUME_SIZE = 640;
 const MAX_VERSION = 2n ** 64n - 1n;
 
@@ -70,11 +71,13 @@ export class Batch {
   }
 
   private async followKeys(): Promise<void> {
-    for (let delay = 0; !this.isClosed;) {
+    for (let delay = 0, rateHalvingCount = 0; !this.isClosed;) {
       const stream = await this.connector.openStream(this.formatTarget(), delay);
+      stream.rateHalvingCount = rateHalvingCount;
       const cause = await this.readStream(stream).catch((error) =>
         error instanceof ShiftKVError ? error : new ShiftKVError("unexpected-response", String(error)),
       );
+      rateHalvingCount = stream.hasProof ? 0 : Math.min(rateHalvingCount + 1, MAX_RATE_HALVING_COUNT);
       if (this.provenAge >= STABLE_STREAM_AGE_MS) {
         this.connector.resetBackoff();
       }

@@ -26,6 +26,8 @@ export class Stream {
   /** Counts the proofs that had expired when the next arrived. */
   lapseCount = 0;
   hasProof = false;
+  /** Applies to `MIN_BYTES_PER_MS` until the first proof. */
+  rateHalvingCount = 0;
   clusterId: string | undefined;
   hasTimedOut = false;
   private deadline: number;
@@ -62,7 +64,7 @@ export class Stream {
   /** Returns at least one event. Rejects once the stream has ended. */
   async readEvents(): Promise<ServerEvent[]> {
     while (this.events.length === 0) {
-      const size = await this.readChunk();
+      const size = (await this.readChunk()) * 2 ** (this.hasProof ? 0 : this.rateHalvingCount);
       this.extendDeadline(Math.min(this.deadline + size / MIN_BYTES_PER_MS, this.clock.getTime() + MAX_PROOF_AGE_MS));
     }
     return this.events.splice(0);

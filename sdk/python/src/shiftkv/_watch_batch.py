@@ -32,6 +32,7 @@ ATTEMPT_INTERVAL_FACTOR = 1.2
 ACCEPTED_ATTEMPT_DELAY_SECONDS = 1.0
 STABLE_STREAM_AGE_SECONDS = 5.0
 MAX_LAPSE_COUNT = 4
+MAX_RATE_HALVING_COUNT = 3
 MAX_CLOCK_DRIFT = 1e-4
 MAX_RESUME_SIZE = 640
 
@@ -77,6 +78,7 @@ class Batch:
         self._interval = MIN_ATTEMPT_INTERVAL_SECONDS
         self._next_attempt_time = 0.0
         self._attempt_count = 0
+        self._rate_halving_count = 0
         self._is_closed = False
         self._wakeup = threading.Event()
         threading.Thread(target=self._start_attempts, daemon=True).start()
@@ -156,6 +158,7 @@ class Batch:
             del self._streams[endpoint]
             self._cancel_streams()
             self._streams[endpoint] = self._winner = stream
+            stream.rate_halving_count = self._rate_halving_count
             self._unconfirmed = {key: None for key, state in self._states.items() if state == KeyState(0)}
             return True
 
@@ -173,6 +176,8 @@ class Batch:
             if stream.refusal.is_cluster_overloaded:
                 self._next_attempt_time = max(self._next_attempt_time, self._retry_times[endpoint] + random.random())
             if stream is self._winner:
+                halving_count = min(self._rate_halving_count + 1, MAX_RATE_HALVING_COUNT)
+                self._rate_halving_count = 0 if stream.has_proof else halving_count
                 # The time of these ends was already random.
                 was_random = error.code in ("timeout", "stream-expired")
                 jitter = (random.random() - was_random) * MAX_RECONNECTION_JITTER_SECONDS

@@ -65,6 +65,8 @@ class Stream(Attempt):
     # Counts the proofs that had expired when the next arrived.
     lapse_count = 0
     has_proof = False
+    # Applies to `MIN_BYTES_PER_SECOND` until the first proof.
+    rate_halving_count = 0
     # A time of `time.monotonic`, once the headers of a stream have arrived.
     accepted_at = -math.inf
     # The response, if it is not a stream.
@@ -97,7 +99,8 @@ class Stream(Attempt):
                     while chunk := response.read1(READ_SIZE):
                         events = parser.parse_chunk(chunk)
                         if self._deadline:
-                            remaining = self._deadline - time.monotonic() + len(chunk) / MIN_BYTES_PER_SECOND
+                            min_rate = MIN_BYTES_PER_SECOND >> (0 if self.has_proof else self.rate_halving_count)
+                            remaining = self._deadline - time.monotonic() + len(chunk) / min_rate
                             self.extend_deadline(min(remaining, MAX_PROOF_AGE_SECONDS))
                         elif not parser.has_started:
                             self._check_start(events)
