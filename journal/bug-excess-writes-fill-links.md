@@ -53,5 +53,4 @@ A limit without a state, which applied only while the delay exceeded the thresho
 
 ## A full uplink
 
-Since [writes yield only to a delay that local peers have too](bug-longer-route-stops-rotation.md), they do not yield to a queue between zones. An independent test (`full_uplink_fails_reads.py`) gave three zones of seven nodes an uplink of 20 Mbit/s each, and filled it with writes.
-6 to 18% of the plain HTTP reads then got 503, against 1 to 5% before that change, and 20 to 60% with the release. The change stays, because before it a longer route, with no full link, refused half of the writes.
+Writes now [yield to a queue between zones](bug-full-uplink-fails-reads.md) too, a few seconds after it has begun. Values above 4 KiB still keep it full.
