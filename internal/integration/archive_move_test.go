@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -56,4 +57,33 @@ func TestBaseAfterASuccessionHasThePredecessors(t *testing.T) {
 		}
 		return false
 	})
+}
+
+func TestUndoAcrossARestoreAfterTheSuccessionListsAGap(t *testing.T) {
+	t.Parallel()
+	for isMoveComplete, expectedExitCode := range map[bool]int{false: 2, true: 0} {
+		t.Run(fmt.Sprint("isMoveComplete=", isMoveComplete), func(t *testing.T) {
+			t.Parallel()
+			old := startCluster(t, 1)
+			stolen := strings.TrimSpace(old.runCommand("token create --role write --holder stolen"))
+			requirePut(t, old.getURL(0), stolen, "key", "genuine")
+			old.runCommand("cluster freeze")
+			successor := old.startRestoredCluster()
+			if successor.succeed(old); isMoveComplete {
+				old.completeMove(successor)
+			}
+			successor.startDataCommand(successor.token, "backup follow "+successor.getPath("archive"))
+			waitForArchive(t, successor.getPath("archive"))
+			since := time.Now().Format(time.RFC3339Nano)
+			if isMoveComplete {
+				requirePut(t, successor.getURL(0), successor.token, "key", "reverted")
+			}
+			successor.runDataCommand("backup restore " + old.getPath("cluster.backup") + " --delete-extra-keys")
+			if !isMoveComplete {
+				old.completeMove(successor)
+			}
+			requirePut(t, successor.getURL(0), stolen, "key", "forged")
+			successor.startDataCommand(successor.token, "backup undo "+successor.getPath("archive")+" --dry-run --token-id "+getTokenID(stolen)+" --since "+since).requireExit(t, expectedExitCode, "")
+		})
+	}
 }

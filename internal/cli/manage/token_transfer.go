@@ -141,8 +141,14 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
+	var jobsError error
 	if request.IsDryRun = options.isDryRun; !request.IsDryRun {
-		if total, err = s.sendTokenRecords(ctx, request, records); err != nil {
+		if total, err = s.sendTokenRecords(ctx, request, records); err != nil && !isFinal && len(request.Jobs) > 0 {
+			// After a disaster, a data shard that refuses the jobs must not keep the publishers out.
+			jobsError, request.Jobs = err, nil
+			total, err = s.sendTokenRecords(ctx, request, records)
+		}
+		if err != nil {
 			if err = fmt.Errorf("import the tokens: %w", err); isFinal {
 				// A full catalog must not keep the tokens that the predecessor has revoked.
 				err = errors.Join(err, s.revokeProvisionalTokens(ctx, records, false))
@@ -165,6 +171,10 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 	if err == nil && len(total.ConflictingIDs) > 0 {
 		err = fmt.Errorf(`%d tokens were left out, because different tokens of this cluster have their IDs. Find the creators of those in "shiftkv token list", `+
 			`run "shiftkv token revoke --keep-created %s", and repeat the import`, len(total.ConflictingIDs), strings.Join(total.ConflictingIDs, " "))
+	}
+	if jobsError != nil {
+		err = errors.Join(err, fmt.Errorf(`the tokens work, but the jobs may not be recorded, so a repeated import can overwrite later writes. `+
+			`Repeat this command as soon as "shiftkv status" shows that the shards accept write IDs: %w`, jobsError))
 	}
 	return err
 }

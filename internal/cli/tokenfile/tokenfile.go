@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -143,7 +144,7 @@ func (refresher *Refresher) Refresh(ctx context.Context, cluster *client.Client)
 	current, err := cluster.GetTokenSnapshot(ctx, saved)
 	copyJobs(&current, *jobs)
 	if err != nil || current.CatalogVersion == saved.CatalogVersion && current.ConfirmedAt.Sub(saved.ConfirmedAt) < maxConfirmationAge &&
-		reflect.DeepEqual(current.Jobs, saved.Jobs) {
+		reflect.DeepEqual(current.Jobs, saved.Jobs) && slices.Equal(current.Restores, saved.Restores) {
 		return current, err
 	}
 	if err = writeSnapshot(refresher.Path, current, refresher.Key); err == nil {
