@@ -54,6 +54,26 @@ func TestCorrectedStepInAnIdleShardBackdatesNoChange(t *testing.T) {
 	})
 }
 
+// Only the leader has the earlier time, so every reading of the follower is current.
+func TestLateChangeGetsTheTimeOfItsArrival(t *testing.T) {
+	runFaultTest(t, func(t *testing.T, a *faultyArchive) {
+		a.putValue("site/key", "genuine")
+		a.startFollowing()
+		time.Sleep(30 * time.Second)
+		intactAt := time.Now()
+		time.Sleep(2*time.Second + time.Millisecond)
+		a.clockOffset.Store(int64(-20 * time.Second))
+		a.putValue("site/key", "forged")
+		a.clockOffset.Store(0)
+		time.Sleep(10 * time.Second)
+		for offset, expected := range map[time.Duration]string{0: "genuine", 4 * time.Second: "forged"} {
+			if values, err := a.readState(intactAt.Add(offset), "site/"); err != nil || values["site/key"] != expected {
+				t.Errorf("after %v, got the state %q and error %v, expected %q", offset, values, err, expected)
+			}
+		}
+	})
+}
+
 func TestReportedStepLeavesALaterDowntimeRestorable(t *testing.T) {
 	runFaultTest(t, func(t *testing.T, a *faultyArchive) {
 		a.reportedStepAt.Store(new(time.Now()))
