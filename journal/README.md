@@ -731,6 +731,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | No client can write for 5 minutes after a waiver of the system shard | open | [waiver-stops-clients-writes](bug-waiver-stops-clients-writes.md) |
 | The idle tails of the change feed exceeded `memory_limit` | fixed | [idle-tails-exceed-memory-limit](bug-idle-tails-exceed-memory-limit.md) |
 | A cancelled removal made other removals wait | fixed | [cancelled-removal-blocks-removals](bug-cancelled-removal-blocks-removals.md) |
+| A waiver during the rolling upgrade lost later writes | fixed | [waiver-in-mixed-cluster](bug-waiver-in-mixed-cluster.md) |
 | A watch fetched values that its follower had | fixed | [watch-fetches-known-values](bug-watch-fetches-known-values.md) |
 | A watch keeps a value that a waiver has lost | open | [watch-keeps-lost-value](bug-watch-keeps-lost-value.md) |
 | 32 watch streams block a browser's other requests at one HTTP/2 URL | fixed | [watches-fill-http2-connection](bug-watches-fill-http2-connection.md) |

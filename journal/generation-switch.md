@@ -26,7 +26,7 @@ The epochs in references take 4 bytes instead of 1 or 2.
 **Limits,** all reasoned.
 
 - A second switch supersedes the first only if groups last over a second on average, and most clocks are right. The default epoch is a minute.
-- A leader that still runs the previous program does not switch.
+- A leader that still runs the previous program does not switch, so [the commands refuse a mixed cluster](bug-waiver-in-mixed-cluster.md).
 - A seal that was already in the log at the waiver may commit first. Its successor then switches only if it needs the waiver too, as it does below 10 nodes.
 - A delayed copy of a lost write without an ID is not refused, as it is after a reset.
 - A restore that was running keeps its generation, and may have lost keys. Repeat it.

@@ -13,6 +13,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
+	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 func newRecoverWithoutCommand() *cobra.Command {
@@ -88,12 +89,22 @@ func (s *session) checkWaivedNodes(ctx context.Context, ids []wire.NodeID) error
 	return err
 }
 
+// checkGenerationSwitch repeats the node's check, which a node of the previous release lacks.
+func (s *session) checkGenerationSwitch(ctx context.Context) error {
+	// A failure of this request must not prevent a recovery. The action reports any cause that matters.
+	health, _ := callAdmin(ctx, s, (*adminapi.Client).GetClusterHealth)
+	return safety.CheckGenerationSwitch(health.Nodes)
+}
+
 func (s *session) reportWriteDelay() {
 	s.reportf(`Shards that recover together with shard 0 serve reads at once, but refuse write IDs until 5 minutes after that. "shiftkv status" shows the time.`)
 }
 
 func (s *session) recoverWithoutNodes(ctx context.Context, ids []wire.NodeID) error {
 	if err := s.checkWaivedNodes(ctx, ids); err != nil {
+		return err
+	}
+	if err := s.checkGenerationSwitch(ctx); err != nil {
 		return err
 	}
 	s.reportWriteDelay()
@@ -139,6 +150,9 @@ If shard 0 is acknowledged, the shards that are acknowledged with it refuse ever
 				return fmt.Errorf("SHARD is %q, expected a shard number", argument)
 			}
 			selection.Shards = append(selection.Shards, wire.ShardID(shard))
+		}
+		if err := s.checkGenerationSwitch(ctx); err != nil {
+			return err
 		}
 		if slices.Contains(selection.Shards, wire.SystemShard) {
 			s.reportWriteDelay()

@@ -10,6 +10,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 // diagnoseShard returns an empty diagnosis if ctx ends first.
@@ -73,6 +74,9 @@ func (s *Service) RecoverWithoutNodes(ctx context.Context, actor wire.Token, sel
 	if err := checkTicketPresent(ctx); err != nil {
 		return waived, err
 	}
+	if err := s.checkGenerationSwitch(ctx, actor); err != nil {
+		return waived, err
+	}
 	waivedNodes, newestNodes := make([][]wire.NodeID, s.Genesis.ShardCount+1), make([][]wire.NodeID, s.Genesis.ShardCount+1)
 	visitShards(0, s.Genesis.ShardCount, func(shard wire.ShardID) {
 		diagnosis := s.diagnoseShard(ctx, api.DiagnosisRequest{Shard: shard})
@@ -94,6 +98,22 @@ func (s *Service) RecoverWithoutNodes(ctx context.Context, actor wire.Token, sel
 	return waived, ctx.Err()
 }
 
+// checkGenerationSwitch asks no node from wire.SafetyFormat on, because an earlier program then serves no shard.
+func (s *Service) checkGenerationSwitch(ctx context.Context, actor wire.Token) error {
+	catalog, err := s.GetCatalog(ctx, false)
+	if err != nil || catalog.Settings.Format.Resolve() >= wire.SafetyFormat {
+		return err
+	}
+	health, err := s.GetClusterHealth(ctx, actor)
+	if err != nil {
+		return err
+	}
+	if err := safety.CheckGenerationSwitch(health.Nodes); err != nil {
+		return adminapi.ErrRefused.WithDetail("%v", err)
+	}
+	return nil
+}
+
 // AcknowledgeDivergence implements adminapi.AcknowledgeDivergence.
 func (s *Service) AcknowledgeDivergence(ctx context.Context, actor wire.Token, selection adminapi.ShardSelection) (adminapi.ShardSelection, error) {
 	if err := CheckClusterScope(actor); err != nil {
@@ -101,6 +121,9 @@ func (s *Service) AcknowledgeDivergence(ctx context.Context, actor wire.Token, s
 	}
 	if len(selection.Shards) == 0 || int(slices.Max(selection.Shards)) > s.Genesis.ShardCount {
 		return selection, publicapi.ErrMalformedRequest.WithDetail("expected at least one shard, each from 0 to %d", s.Genesis.ShardCount)
+	}
+	if err := s.checkGenerationSwitch(ctx, actor); err != nil {
+		return selection, err
 	}
 	failures := make([]error, s.Genesis.ShardCount+1)
 	visitShards(0, s.Genesis.ShardCount, func(shard wire.ShardID) {

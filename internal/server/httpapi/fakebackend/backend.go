@@ -58,6 +58,8 @@ type Backend struct {
 	ConfirmationErrors map[api.TokenSource]error
 	// Every shard waits for AwaitedNodes, and UnreachableNodes give no report.
 	AwaitedNodes, UnreachableNodes []wire.NodeID
+	// ProgramFormats has the newest format in each node's report.
+	ProgramFormats map[wire.NodeID]wire.Format
 	// CommandError and HasState are those of every diagnosis.
 	CommandError string
 	HasState     bool
@@ -310,6 +312,7 @@ func (backend *Backend) CollectRecentNodeReports(done func([]api.ReportedNode, e
 		reported := api.ReportedNode{Node: node}
 		if !slices.Contains(backend.UnreachableNodes, node.ID) {
 			reported.Report = &wire.NodeReport{IsReady: backend.Status.IsReady, HasNewDisk: slices.Contains(backend.NewDiskNodes, node.ID)}
+			reported.Report.Formats.Newest = backend.ProgramFormats[node.ID]
 			reported.Report.IsRefilling = reported.Report.HasNewDisk && slices.Contains(backend.AwaitedNodes, node.ID)
 		}
 		nodes = append(nodes, reported)

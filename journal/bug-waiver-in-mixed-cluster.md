@@ -1,0 +1,21 @@
+# A waiver during the rolling upgrade lost later writes
+
+**Found by** an independent test of the core and the upgrade: `waiver_in_mixed_cluster_loses_later_writes` and `waiver_in_mixed_cluster_stops_reads`.
+
+**Symptom.** One of two running nodes still had the previous program at `node recover-without`. When the named node returned, it erased 7 to 16 of 16 writes from after the waiver. Until the next rotation, those shards also failed every read.
+
+**Cause.** A leader with the previous program makes no [generation switch](generation-switch.md), which was a stated limit. It acknowledged writes in the old epoch, and the upgraded member refused its barriers.
+
+**Fix.** A waiver, and the acknowledgement of a divergence, are refused while the reachable nodes have both programs. The node checks that, and so does the command, because it may have asked an earlier node.
+The operator restarts the named nodes with the new program. With that step, the script kept all 16 writes in three runs.
+
+| Other option | Why it was not built |
+|---|---|
+| Check only the group's members | Any node can lead the successor, which commits the second step. |
+| A member with the marker supports no earlier leader | A group whose only current log is on such a node would never recover, and nothing would name the cause. |
+
+**Cost.** In a large cluster, such a recovery must first complete the upgrade or its rollback, without `ok-to-stop`, which approves nothing during an outage. The command takes one more survey of the nodes, which was 9 s with the system shard down.
+
+**Not covered.** The previous command line at a previous node has no check. A node that starts with the previous program during the seconds of the switch is not noticed.
+
+**Test.** `TestGenerationSwitchIsRefusedWhileANodeRunsThePreviousProgram`.
