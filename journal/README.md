@@ -544,12 +544,14 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | `ok-to-stop` counted damaged copies | fixed | [approval-counts-damaged-copies](bug-approval-counts-damaged-copies.md) |
 | The restore of a current archive was taken for that of its outdated copy | fixed | [archive-copy-is-same-job](bug-archive-copy-is-same-job.md) |
 | The newest state of an archive could be half of a restore | fixed | [archive-ends-during-restore](bug-archive-ends-during-restore.md) |
+| A follower from before `cluster succeed` never recorded the predecessors | fixed | [archive-omits-predecessors](bug-archive-omits-predecessors.md) |
 | The archive stored clock readings unchecked, and pruned and restored by them | fixed | [archive-stores-wrong-times](bug-archive-stores-wrong-times.md) |
 | The archive deleted and claimed files on the evidence of its manifest alone | fixed | [archive-trusts-unverified-files](bug-archive-trusts-unverified-files.md) |
 | `audit --since` could exit with 0 although entries of that period were evicted | fixed | [audit-overstates-coverage](bug-audit-overstates-coverage.md) |
 | The Back button showed old values | fixed | [back-button-shows-old-value](bug-back-button-shows-old-value.md) |
 | One member with a bad link made a group count as probed | fixed | [bad-member-counts-as-probing](bug-bad-member-counts-as-probing.md) |
 | `shiftkv watch` stayed current while its output was blocked | fixed | [blocked-watch-output](bug-blocked-watch-output.md) |
+| A cancelled removal made other removals wait | fixed | [cancelled-removal-blocks-removals](bug-cancelled-removal-blocks-removals.md) |
 | A certificate error made a running node look stopped | fixed | [certificate-error-hides-running-node](bug-certificate-error-hides-running-node.md) |
 | `changes` did not sync the directory of its cursor | fixed | [changes-cursor-not-synced](bug-changes-cursor-not-synced.md) |
 | The cursor of `shiftkv changes` passed lines that no consumer got (partly open) | open | [changes-cursor-passes-output](bug-changes-cursor-passes-output.md) |
@@ -559,6 +561,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | One dead node and 2 s of skew blocked a replacement and an offboarding | fixed | [clock-skew-blocks-replacement](bug-clock-skew-blocks-replacement.md) |
 | One step of a clock stopped a cluster that had a node down | fixed | [clock-step-stops-cluster](bug-clock-step-stops-cluster.md) |
 | A successor that awaited the retirement could not restore a shard | fixed | [closed-successor-cannot-restore-shard](bug-closed-successor-cannot-restore-shard.md) |
+| After a compaction of tombstones, every token import was refused | fixed | [compaction-blocks-final-import](bug-compaction-blocks-final-import.md) |
 | An undo exited with 0 while damage remained | fixed | [complete-undo-leaves-damage](bug-complete-undo-leaves-damage.md) |
 | A copied lease made intact disks old | fixed | [copied-lease-retires-intact-disks](bug-copied-lease-retires-intact-disks.md) |
 | Correcting a stopped node's zone turned its URL back to http | fixed | [correction-reverts-https](bug-correction-reverts-https.md) |
@@ -587,12 +590,15 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A repetition that finds no record is a new job | open | [forgotten-job](bug-forgotten-job.md) |
 | The first nodes of a grown cluster served old values | open | [founders-serve-old-values](bug-founders-serve-old-values.md) |
 | A frozen cluster failed a future write ID that its successor saved | fixed | [frozen-predecessor-fails-future-id](bug-frozen-predecessor-fails-future-id.md) |
+| A successor with the same `memory_limit` could not import all tokens | fixed | [full-catalog-stops-token-import](bug-full-catalog-stops-token-import.md) |
 | One full disk kept every shard closed after a waiver | open | [full-disk-blocks-waiver](bug-full-disk-blocks-waiver.md) |
 | A full shard turns `failed` into `expired` early | open | [full-shard-forgets-failed-outcome](bug-full-shard-forgets-failed-outcome.md) |
+| Writes that fill a zone's uplink fail reads | open | [full-uplink-fails-reads](bug-full-uplink-fails-reads.md) |
 | During a growth, one blocked added node stopped all shards | fixed | [growth-waits-for-every-witness](bug-growth-waits-for-every-witness.md) |
 | Each hedge of a write sent its value to every member again | fixed | [hedged-writes-repeat-values](bug-hedged-writes-repeat-values.md) |
 | A revocation by holder spared an indirectly imported token | fixed | [holder-revocation-misses-indirect-import](bug-holder-revocation-misses-indirect-import.md) |
 | A hung disk blocks `/metrics` | fixed | [hung-disk-blocks-metrics](bug-hung-disk-blocks-metrics.md) |
+| The idle tails of the change feed exceeded `memory_limit` | fixed | [idle-tails-exceed-memory-limit](bug-idle-tails-exceed-memory-limit.md) |
 | A token import escaped an offboarding | fixed | [import-escapes-offboarding](bug-import-escapes-offboarding.md) |
 | An import of small values exceeded `memory_limit` | fixed | [import-exceeds-memory-limit](bug-import-exceeds-memory-limit.md) |
 | An import ignored revocations that were not recorded | fixed | [import-ignores-unrecorded-revocations](bug-import-ignores-unrecorded-revocations.md) |
@@ -615,7 +621,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A lost disk leaves the feed's superseded values on the other disks | fixed | [lost-disk-leaks-feed-space](bug-lost-disk-leaks-feed-space.md) |
 | `node remove --lost-shard` failed at a node of the previous release | fixed | [lost-shard-removal-needs-upgraded-node](bug-lost-shard-removal-needs-upgraded-node.md) |
 | A malformed record broke revocations by ID | fixed | [malformed-ids-block-revocation](bug-malformed-ids-block-revocation.md) |
-| One slightly fast clock put `complete_until` after a missing write | open | [measurement-advances-complete-until](bug-measurement-advances-complete-until.md) |
+| One slightly fast clock put `complete_until` after a missing write | fixed | [measurement-advances-complete-until](bug-measurement-advances-complete-until.md) |
 | Above 37 nodes, a minority of wrong clocks set the cluster time | fixed | [minority-of-clocks-sets-time](bug-minority-of-clocks-sets-time.md) |
 | A move replaced a load balancer's URL | fixed | [move-replaces-plain-urls](bug-move-replaces-plain-urls.md) |
 | `offboard` listed no decision for a node that was moved with `peer_addresses` | fixed | [moved-node-escapes-offboarding](bug-moved-node-escapes-offboarding.md) |
@@ -639,7 +645,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | The restore of a prefix kept the late keys of a killed import | fixed | [prefix-restore-keeps-import-keys](bug-prefix-restore-keeps-import-keys.md) |
 | A token with a prefix excluded another prefix's token from an import | fixed | [prefix-revocation-excludes-other-prefix](bug-prefix-revocation-excludes-other-prefix.md) |
 | A token with a prefix starved an import | fixed | [prefix-token-delays-import](bug-prefix-token-delays-import.md) |
-| The previous release's undo or restore of a prefix marks no job | open | [previous-rollback-marks-no-job](bug-previous-rollback-marks-no-job.md) |
+| The previous release's undo or restore of a prefix marks no job | fixed | [previous-rollback-marks-no-job](bug-previous-rollback-marks-no-job.md) |
 | A conditional write was saved unconditionally behind a proxy | fixed | [proxy-removes-condition](bug-proxy-removes-condition.md) |
 | A PUT with no length header stored an empty value | fixed | [put-without-length](bug-put-without-length.md) |
 | A Python client with plain URLs stayed slow after a move | fixed | [python-client-slow-after-move](bug-python-client-slow-after-move.md) |
@@ -715,6 +721,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | `getIfChanged` returned an unchanged item behind a proxy | fixed | [unchanged-item-behind-proxy](bug-unchanged-item-behind-proxy.md) |
 | Copies that no command listed could hide an old disk | fixed | [uncommitted-sequence-hides-old-disk](bug-uncommitted-sequence-hides-old-disk.md) |
 | A leader with an outdated time refused valid write IDs | fixed | [uncorrected-leader-refuses-writes](bug-uncorrected-leader-refuses-writes.md) |
+| An undo across a move wrote a forged value, and exited with 0 | fixed | [undo-across-move-succeeds](bug-undo-across-move-succeeds.md) |
 | With the previous release's follower, an undo omitted the writes of imported tokens | fixed | [undo-misses-imported-token](bug-undo-misses-imported-token.md) |
 | An undo of over 256 keys recorded only some of the forged changes | fixed | [undo-record-loses-hashes](bug-undo-record-loses-hashes.md) |
 | The record of an undo made later undos read old files | fixed | [undo-record-needs-old-files](bug-undo-record-needs-old-files.md) |
@@ -726,13 +733,12 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | An edited token file added a token to a successor | fixed | [unsigned-token-files](bug-unsigned-token-files.md) |
 | A returning node deleted objects of the recovered history | fixed | [waived-node-deletes-live-objects](bug-waived-node-deletes-live-objects.md) |
 | A node that returned after `recover-without` erased the later writes | fixed | [waived-node-replaces-history](bug-waived-node-replaces-history.md) |
+| A waiver during the rolling upgrade lost later writes | fixed | [waiver-in-mixed-cluster](bug-waiver-in-mixed-cluster.md) |
 | After a waiver, a failed write of a fast clock took effect | fixed | [waiver-keeps-fast-write-id](bug-waiver-keeps-fast-write-id.md) |
 | Versions repeated after `recover-without` | fixed | [waiver-repeats-versions](bug-waiver-repeats-versions.md) |
 | No client can write for 5 minutes after a waiver of the system shard | open | [waiver-stops-clients-writes](bug-waiver-stops-clients-writes.md) |
-| The idle tails of the change feed exceeded `memory_limit` | fixed | [idle-tails-exceed-memory-limit](bug-idle-tails-exceed-memory-limit.md) |
-| A cancelled removal made other removals wait | fixed | [cancelled-removal-blocks-removals](bug-cancelled-removal-blocks-removals.md) |
-| A waiver during the rolling upgrade lost later writes | fixed | [waiver-in-mixed-cluster](bug-waiver-in-mixed-cluster.md) |
 | A watch fetched values that its follower had | fixed | [watch-fetches-known-values](bug-watch-fetches-known-values.md) |
 | A watch keeps a value that a waiver has lost | open | [watch-keeps-lost-value](bug-watch-keeps-lost-value.md) |
+| A watch on a slow link restarted its values without end | fixed | [watch-streams-share-slow-link](bug-watch-streams-share-slow-link.md) |
 | 32 watch streams block a browser's other requests at one HTTP/2 URL | fixed | [watches-fill-http2-connection](bug-watches-fill-http2-connection.md) |
 | One wrong clock deleted the feed's values | fixed | [wrong-clock-deletes-feed-values](bug-wrong-clock-deletes-feed-values.md) |
