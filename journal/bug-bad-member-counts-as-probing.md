@@ -15,3 +15,6 @@ The first guess, that the test measured during an outage of the link, was wrong:
 `TestReadAcrossSitesTakesOneRoundTrip/no_zones` failed after the same shift, and fails at baf784b5 on 2 of 12 seeds. Without zones, a group can have its majority at one site. The test then demanded 1.3 round trips within that site, which no read achieves.
 Such a read takes about 7 ms, and its limit is now 10.4 ms. A first limit of 30 ms was too loose, as an independent check found. Its seed and its other limits are unchanged.
 On 4 of 24 other seeds it still fails its limit on a site's median, by up to 18%. The likely cause is that groups without zones are not spread evenly over the sites. [Its limit now allows for that.](planted-bugs.md#tests-that-could-not-fail)
+
+That case still exceeds its ratio on one of the seeds 2 to 75, with 1.56 on seed 31 against a limit of 1.3. Three of that seed's four groups have their majority at site 0, whose reads of them take a median of 13 to 16 ms, against 35 ms for the fourth group.
+The test allows 1.3 times 8 ms for such reads. A barrier within one site waits for further readers [by design](barrier-budget.md), so the test's constant is too low, and the system was not changed.

@@ -7,6 +7,8 @@ Open. **Found by** an independent test, as part of [a bug that is otherwise fixe
 **Cause.** A delay of every peer, the local ones too, looks like a queue on the leader's own link until it has lasted for 2 to 4 s. So [the limit on values](write-fan-out.md) applies for that time.
 By reading, the same holds for a leader without a local peer when most of its routes become longer. If only some do, it holds until their distances follow.
 
-**Why it remains.** The limit must act within a fraction of a second, or a real queue overflows and reads miss their deadline. Only yielding shows whether it shortens the delay. A shorter period was not tried.
+**Why it remains.** The limit must act within a fraction of a second, or a real queue overflows and reads miss their deadline. Only yielding shows whether it shortens the delay.
+With a `routeDelayPeriod` of 500 ms, the test saved 277 of its first 500 writes instead of 60. But `TestLeaderRefusesTheValuesThatItsLinkCannotCarry` then dropped 419 to 1,331 packets on its three seeds, instead of none.
+[The signs of an uplink's queue](bug-full-uplink-fails-reads.md) would exclude a longer route, but take seconds too.
 
 **Test.** `TestLeaderAdmitsValuesAfterAllRoutesBecomeLonger/at_once`, an expected failure.
