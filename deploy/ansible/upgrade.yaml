@@ -17,9 +17,11 @@
         - name: Read the state
           ansible.builtin.import_tasks: tasks/read_status.yaml
       rescue:
-        - name: Require that the command line has run with an accepted token
+        - name: Require that the command line has run with a valid configuration
           ansible.builtin.assert:
-            that: status_document.rc == 1 and status_document.stderr is not search('HTTP 40[13]|no token|token file|no administration URL')
+            that:
+              - status_document.rc == 1
+              - status_document.stderr is not search('HTTP 40[134]|x509|no token|token file|no administration URL|no such file')
             fail_msg: The request for the status has failed for another reason than an outage.
             quiet: true
 
