@@ -5,6 +5,7 @@ import (
 	"reflect"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -15,6 +16,9 @@ func (s *Service) UpdateRestoreRecord(ctx context.Context, actor wire.Token, cha
 		record = catalog.Restore
 		if err := change(&record); err != nil || reflect.DeepEqual(record, catalog.Restore) {
 			return api.CatalogUpdate{}, err
+		}
+		if record.Generation == catalog.Restore.Generation && catalog.Restore.RefusesWrites() && record.Phase == wire.RestoreOpening && s.hasRecoveredSinceRestore(ctx, catalog) {
+			return api.CatalogUpdate{}, publicapi.ErrPreconditionFailed.WithDetail("a recovery of the shards may have lost keys that this restore has stored: repeat the restore")
 		}
 		if catalog.Settings.Format >= wire.SafetyFormat {
 			record.AddReplacedRun(catalog.Restore)
@@ -31,4 +35,15 @@ func markRestoringShards(status *adminapi.ClusterStatus, record wire.Restore) {
 			shard.IsAvailable, shard.IsRestoring, shard.Error = false, true, "it refuses writes until the restore of the cluster is complete"
 		}
 	}
+}
+
+// hasRecoveredSinceRestore reports a generation switch of the system shard after the start of the last restore. The catalog
+// records none of a data shard. A switch with a future time does not count, because it would fail every restore until then.
+func (s *Service) hasRecoveredSinceRestore(ctx context.Context, catalog api.Catalog) bool {
+	switchedAt := catalog.Version.GetCatalogEpoch().GetWriteIDHorizon().Add(-wire.MaxWriteIDLead)
+	if catalog.Version.GetCatalogEpoch() == 0 || switchedAt <= catalog.Restore.RaisedAt.Add(wire.MaxClockSkew) {
+		return false
+	}
+	now, err := s.MeasureClusterTime(ctx)
+	return err != nil || switchedAt <= now.Add(wire.MaxClockSkew)
 }

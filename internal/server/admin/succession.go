@@ -59,6 +59,9 @@ func (s *Service) ChangeSuccession(ctx context.Context, actor wire.Token, change
 		result.PendingShardCount = s.raiseCatalogFloors(ctx, version)
 	}
 	if len(change.Predecessors) > 0 {
+		if previous.Restore.SourceChangeCount != 0 && s.hasRecoveredSinceRestore(ctx, previous) {
+			previous.Restore.SourceChangeCount = 0
+		}
 		list, _ := publicapi.NewRosterList(result.ClusterID, version, previous.Nodes)
 		result.Endpoints = &adminapi.SuccessorList{EndpointList: list.WithPredecessors(record.Predecessors), SourceChangeCount: previous.Restore.SourceChangeCount}
 	}
@@ -161,7 +164,7 @@ func (s *Service) checkSuccessorIsCurrent(ctx context.Context, catalog api.Catal
 			"or add --accept-data-loss", silentShardCount.Load())
 	case restoredCount == 0:
 		return adminapi.ErrRefused.WithDetail(`the successor may lack changes, because the file has no source_change_count. It is not from "shiftkv cluster succeed", `+
-			"or a shard was reset, or the restore has kept extra keys, or was from a point in time, a salvage or a backup of an earlier release: %s", advice)
+			"or a shard was reset or recovered, or the restore has kept extra keys, or was from a point in time, a salvage or a backup of an earlier release: %s", advice)
 	case restoredCount != wire.ChangeCount(changeCount.Load()):
 		return adminapi.ErrRefused.WithDetail("the successor may lack changes, because keys have changed here since its backup started: %s", advice)
 	}
