@@ -41,5 +41,5 @@ The earlier ones have their verdicts in [the checks of format 8](../independent-
 | `check_plain_use --mixed` | It accepts the documented refusal of a repeated restore of all shards before the finalization. | Not run |
 | `record_recovery_history`, both copies | One more acknowledgement follows if the last one's kill hit a waived node, which then [reports again](../generation-switch.md). Seed 1 kills that node at all three. | Not run |
 | `correction_check` | A write without an ID may take effect again after the 15 minutes of S5. The script repeats most after 20. | Not run |
-| `move_history`, `watch_load` | Their JavaScript clients, or the previous release's, had exited at the start unnoticed. `move_history` now requires that every client still runs, and skips the signature check for the previous release's token file. | Not run |
+| `move_history`, `watch_load` | Their JavaScript clients, or the previous release's, had exited at the start unnoticed. `move_history` now requires that every client still runs, and skips the signature check for the previous release's token file. Its timeout is 580 s instead of 300, because a restore may wait 5 minutes. | Not run |
 | `probe_write_delay` | It creates its token with a flag that exists. | Not run |
