@@ -22,7 +22,7 @@ type downloadShare struct {
 // runDownload runs download once scanWindow has room, and again after each reduction of that window. download must
 // use share in its bulkRequest. The waits for the window do not count against timeout.
 func (client *Client) runDownload(ctx context.Context, timeout time.Duration, download func(ctx context.Context, share *downloadShare) error) error {
-	for {
+	for hasRenewedTimeout := false; ; {
 		// The shortest response can have the largest value.
 		acquired, err := client.scanWindow.acquireMeasuredShare(ctx, func(int) (int, int) { return 1, MaxValueSize })
 		if err != nil {
@@ -31,12 +31,18 @@ func (client *Client) runDownload(ctx context.Context, timeout time.Duration, do
 		share := &downloadShare{importShare: acquired, window: &client.scanWindow, acquiredAt: time.Now()}
 		bounded, cancel := context.WithTimeout(ctx, timeout)
 		err = download(bounded, share)
+		wasRefused := share.isReleased
 		cancel()
 		share.release(err == nil && time.Since(share.acquiredAt) < slowUploadDuration/2)
 		if !errors.Is(err, errWindowReduced) {
 			return err
 		}
-		timeout -= time.Since(share.acquiredAt)
+		// After an outage, all refused requests download at once. That failure must not leave them without time for their turn.
+		if wasRefused && !hasRenewedTimeout {
+			hasRenewedTimeout = true
+		} else {
+			timeout -= time.Since(share.acquiredAt)
+		}
 	}
 }
 

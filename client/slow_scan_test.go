@@ -39,13 +39,17 @@ func (link sharedLink) sendLargeChanges(source *fakeFeed, received receivedReque
 	return link.sendBody(received, response.Body.Bytes())
 }
 
-// runScansOverSlowLink uses a link that carries one value in about 8 s.
-func runScansOverSlowLink(t *testing.T, scanCount int) error {
+// runScansOverSlowLink uses a link that carries one value in about 8 s. The nodes refuse the requests from 20 s on, for outageDuration.
+func runScansOverSlowLink(t *testing.T, scanCount int, outageDuration time.Duration) error {
 	scanErrors := make([]error, scanCount)
 	synctest.Test(t, func(t *testing.T) {
 		link := sharedLink{make(chan struct{}, 1), 11 * millisecond}
 		body := ScanPage{Entries: []entrycodec.Entry{{Key: "key", Value: make([]byte, 1_000_000)}}}.Encode()
+		outageAt := time.Now().Add(20 * time.Second)
 		network := startFakeNetwork(t, 3, func(received receivedRequest) behaviour {
+			if elapsed := time.Since(outageAt); elapsed >= 0 && elapsed < outageDuration {
+				return sendProblem(publicapi.ErrUnavailable, "")
+			}
 			return link.sendBody(received, body)
 		})
 		var scans sync.WaitGroup
@@ -61,9 +65,20 @@ func runScansOverSlowLink(t *testing.T, scanCount int) error {
 
 func TestParallelScansOfLargeValuesCompleteOverASlowLink(t *testing.T) {
 	for _, scanCount := range []int{1, 3, 20} {
-		if err := runScansOverSlowLink(t, scanCount); err != nil {
+		if err := runScansOverSlowLink(t, scanCount, 0); err != nil {
 			t.Errorf("%d scans: %v", scanCount, err)
 		}
+	}
+}
+
+func TestScansOverASlowLinkOutlastAnOutageWithinTheirTimeout(t *testing.T) {
+	for _, outageDuration := range []time.Duration{80 * time.Second, 95 * time.Second} {
+		if err := runScansOverSlowLink(t, 8, outageDuration); err != nil {
+			t.Errorf("with an outage of %v: %v", outageDuration, err)
+		}
+	}
+	if err := runScansOverSlowLink(t, 8, time.Hour); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("with an outage of an hour, got %v, expected ErrUnavailable", err)
 	}
 }
 

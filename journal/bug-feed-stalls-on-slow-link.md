@@ -28,3 +28,6 @@ The first script now gets 10 of 10 changes in 125 s, with no idle link, and in t
 **Cost.** Each unavailable part still holds the window for about 5 s of each timeout. Its first response after the outage is outside the window, and can make one download too slow.
 
 **Test.** `TestUnavailableShardsDoNotHoldTheDownloadWindow`.
+
+A test of this fix, `outage_overfills_slow_link`, found that after an outage of all shards every refused scan downloads at once, fails after 15 s, and has too little timeout left for its turn.
+So the first such attempt does not count against the timeout, which can double it (`TestScansOverASlowLinkOutlastAnOutageWithinTheirTimeout`). An outage that ends in the last 15 s of the timeout still fails them.

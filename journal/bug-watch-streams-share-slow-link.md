@@ -10,7 +10,7 @@ Fixed. **Found by** an independent test of the clients, as a lead: `watch_stream
 
 | Go client, one run each unless two figures | 2 streams at 0.07 Mbit/s | 20 streams at 0.5 Mbit/s, which needs 32 s |
 |---|---|---|
-| Before | No value in 120 s | 112 s |
+| Before | 1 of 2 values in 120 s | 112 s |
 | Keep a stream while all streams together reach the rate | Not run | 69 and 75 s |
 | Halve the rate, which was chosen | 45 s | 87 s |
 
