@@ -31,3 +31,4 @@ The first script now gets 10 of 10 changes in 125 s, with no idle link, and in t
 
 A test of this fix, `outage_overfills_slow_link`, found that after an outage of all shards every refused scan downloads at once, fails after 15 s, and has too little timeout left for its turn.
 So the first such attempt does not count against the timeout, which can double it (`TestScansOverASlowLinkOutlastAnOutageWithinTheirTimeout`). An outage that ends in the last 15 s of the timeout still fails them.
+At 1 Mbit/s and with an outage of 95 s, that export now succeeded in 2 of 3 runs. It had failed in 2 of 2 both before and after the fix above. The remaining failure came 115 s after the outage, and its cause is unknown.
