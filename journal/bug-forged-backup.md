@@ -22,7 +22,7 @@
 `undo` and `restore --prefix` read the whole of each index that they use.
 In one run each of `BenchmarkLargeArchive` on 4 cores of a busy machine, the undo's plan took 2.6 s instead of 1.9, and a prefix 1.6 s instead of 1.1. That includes the [checks of files](bug-archive-trusts-unverified-files.md).
 
-**Limits.** An older signed backup can replace a newer one, which the printed time shows. `tokens.json` and `lineages.json` are unsigned.
+**Limits.** An older signed backup can replace a newer one, which the printed time shows. `tokens.json` and `lineages.json` were [signed later](bug-unsigned-token-files.md).
 `signed-manifest.ts` trusts a key record that a token with too wide a prefix can replace, as [Clients](../docs/clients.md) states.
 
 **Tests.** `TestEditedBackupWithNewChecksumsIsRefused`, `TestForgedFileOfArchiveIsRefused`, `TestFollowerDoesNotVouchForUnsignedManifest` and `TestRestoreAndUndoNeedSignatureOfTrustedKey`.

@@ -14,4 +14,6 @@ Every waiver below 10 nodes includes that shard.
 **Open.** The catalog records no switch of a data shard alone. Its epoch has a time too, but each rotation moves that by a second, so a long restore that follows a waiver would fail at its end. That option was rejected by reasoning.
 A restore that resumes from `--checkpoint` after the waiver is not covered either. `TestRestoreFailsAfterARecoveryOfADataShard` is the expected failure.
 
+During a restore, `node recover-without` also exits with 2 and `wait for nodes []` although it has committed, because it waits for shards that the restore keeps closed. That has no test.
+
 **Test.** `TestRestoreFailsAfterARecoveryOfTheSystemShard`.

@@ -1,6 +1,6 @@
 # Independent check of the reproduction scripts and the operator's tools
 
-A tester who wrote none of the code ran the reproduction scripts at 8dd7625, except that of large clusters, and put faults between the commands
+An independent check ran the reproduction scripts at 8dd7625, except that of large clusters, and put faults between the commands
 and small real clusters. Nothing new lost data or gave a wrong answer.
 
 ## Reproduction scripts
@@ -20,7 +20,7 @@ Each of 100 scripts ran once with its default flags, on a busy machine, and 89 e
 | `aborted_streamed_upload_is_stored` | 2: its first upload has no size. | That upload has `Shiftkv-Size`. The aborted one ran with and without it, over HTTP/1.1, HTTP/2 and haproxy. |
 | `kb8_kb15_all_copies_in_one_zone` | 2: no write is acknowledged during the cut. | It checks every acknowledged write, and 60 more after the cut. `--large-zone` passes unchanged. |
 
-The tester wrote the last four copies. A second reader compared them with the originals: three only add a header, and the fourth also checks the writes of the cut. None ran on a program with the bug.
+That check wrote the last four copies. A second one compared them with the originals: three only add a header, and the fourth also checks the writes of the cut. None ran on a program with the bug.
 
 `scrapes_sustain_outage` ran at 6c360b3, on 256 nodes, and exited with 0: no read failed after the partition.
 

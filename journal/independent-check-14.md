@@ -1,6 +1,6 @@
 # The reproduction scripts after watches, the feed and named imports
 
-A tester who wrote none of the product's code ran all 102 reproduction scripts at b3044c5d, and again at 84ffbbe5, which recovers a member from half of its group and moves the feed in a relayout.
+An independent check ran all 102 reproduction scripts at b3044c5d, and again at 84ffbbe5, which recovers a member from half of its group and moves the feed in a relayout.
 Neither run showed a new bug. Each script ran once at each commit, about three at a time, on 32 cores with a load average between 25 and 260. Some scripts are races, which one run can miss.
 
 | Result at both commits | Scripts |

@@ -17,7 +17,7 @@ No recorded history had a lost write or a stale read. Both of the last two check
 The redesigns of jobs and of imported tokens did not shrink their code, and each again needed two rounds of fixes.
 
 **No independent test has seen** the last fixes of tokens and of jobs, [the delay of a route](bug-longer-route-stops-rotation.md), [the removal of the clients' slow period](bug-slow-period-misses-blocked-reads.md),
-[the faster check of a node's health](bug-one-way-partition-raises-load.md) or [the longer wait of a status](bug-stall-reports-degraded-shard.md). The testers' own scripts pass with the first four, except those of the open bugs.
+[the faster check of a node's health](bug-one-way-partition-raises-load.md) or [the longer wait of a status](bug-stall-reports-degraded-shard.md). The checks' own scripts pass with the first four, except those of the open bugs.
 
 ## Failures of CI
 

@@ -22,24 +22,24 @@ A script exits with 1 if its bug shows, and with 2 if its schedule did not compl
 
 ## Adaptations at 4ad8c08a
 
-The earlier ones have their verdicts in [the checks of format 8](../independent-check-16.md). Each of these exits with 0, and so does its control if it has one.
+The earlier ones have their verdicts in [the checks of format 8](../independent-check-16.md) and [the next ones](../independent-check-17.md). Each of these exits with 0, and so does its control if it has one.
 
-| Script | Change | Exit code 1 with |
-|---|---|---|
-| `import_overwrites_write_during_sort` | The PUT follows the first read of the input. The command now opens the file once before its start, to sample it, so a PUT at the first open could precede the import. | 17a5f10 |
-| `old_disks_renew_lease_after_reset` | It blocks the public ports during the reset, because the removal refuses nodes that answer. | 17a5f10 |
-| `ready_before_refill_has_started --low-disk` | A node that stays unready for 60 s gets space, and must then have its copies when it is ready. | 17a5f10 |
-| `flipped_bit_discards_rest_of_log` | The nodes have 20 s to exit, instead of 3. | 17a5f10 |
-| `running_node_validates_old_directory` | It no longer logs a file that does not exist. | baf784b5 |
-| `clocks_slow_clock_shard_restore` | The removal gets its `--accept-stale-keys`. | baf784b5 |
-| `playbook_skips_unready_node` | The script's timeout is 400 s instead of 170. | baf784b5 |
-| `crash_restarts_outpace_rotation` | The same. | Not run |
-| `reset_without_state` | The removal and each backup get their own `--accept-stale-keys`. | Not run |
-| `check_second_move`, `revoked_holder_drops_kept_imports` | They answer the import's refusal with the flag that it names. The second also requires that the holder's own token is refused. | Not run |
-| `old_command_line_revokes_kept_imports` | After the documented refusal, the new command line offboards. The same tokens must stay valid. | Not run |
-| `check_removal_in_mixed_cluster --old-nodes` | One node is upgraded between the removal and the restore, as the changelog requires. | Not run |
-| `check_plain_use --mixed` | It accepts the documented refusal of a repeated restore of all shards before the finalization. | Not run |
-| `record_recovery_history`, both copies | One more acknowledgement follows if the last one's kill hit a waived node, which then [reports again](../generation-switch.md). Seed 1 kills that node at all three. | Not run |
-| `correction_check` | A write without an ID may take effect again after the 15 minutes of S5. The script repeats most after 20. | Not run |
-| `move_history`, `watch_load` | Their JavaScript clients, or the previous release's, had exited at the start unnoticed. `move_history` now requires that every client still runs, and skips the signature check for the previous release's token file. Its timeout is 580 s instead of 300, because a restore may wait 5 minutes. | Not run |
-| `probe_write_delay` | It creates its token with a flag that exists. | Not run |
+| Script | Change | Exit code 1 with | Independent verdict, from the patch |
+|---|---|---|---|
+| `import_overwrites_write_during_sort` | The PUT follows the first read of the input. The command now opens the file once before its start, to sample it, so a PUT at the first open could precede the import. | 17a5f10 | Slightly narrower: no PUT lands between the sample and the first read. |
+| `old_disks_renew_lease_after_reset` | It blocks the public ports during the reset, because the removal refuses nodes that answer. | 17a5f10 | As strict. The block ends before the trigger. |
+| `ready_before_refill_has_started --low-disk` | A node that stays unready for 60 s gets space, and must then have its copies when it is ready. | 17a5f10 | Stricter: it also requires the refill. |
+| `flipped_bit_discards_rest_of_log` | The nodes have 20 s to exit, instead of 3. | 17a5f10 | Slightly looser: no request checks a node during those 20 s. |
+| `running_node_validates_old_directory` | It no longer logs a file that does not exist. | baf784b5 | As strict |
+| `clocks_slow_clock_shard_restore` | The removal gets its `--accept-stale-keys`. | baf784b5 | As strict |
+| `playbook_skips_unready_node` | The script's timeout is 400 s instead of 170. | baf784b5 | As strict. The timeout gives 2, and is not the check. |
+| `crash_restarts_outpace_rotation` | The same. | Not run | As strict |
+| `reset_without_state` | The removal and each backup get their own `--accept-stale-keys`. | Not run | Stricter: a confirmed removal must succeed. |
+| `check_second_move`, `revoked_holder_drops_kept_imports` | They answer the import's refusal with the flag that it names. The second also requires that the holder's own token is refused. | Not run | Changed contract. The final checks are the same, or stricter. |
+| `old_command_line_revokes_kept_imports` | After the documented refusal, the new command line offboards. The same tokens must stay valid. | Not run | Changed contract. A refusal that revoked a token would still fail it. |
+| `check_removal_in_mixed_cluster --old-nodes` | One node is upgraded between the removal and the restore, as the changelog requires. | Not run | Narrower: it no longer sends the restore to a previous node. |
+| `check_plain_use --mixed` | It accepts the documented refusal of a repeated restore of all shards before the finalization. | Not run | Looser by that one message. The keys are still compared. |
+| `record_recovery_history`, both copies | One more acknowledgement follows if the last one's kill hit a waived node, which then [reports again](../generation-switch.md). Seed 1 kills that node at all three. | Not run | Looser by one acknowledgement. The history's check is the same. |
+| `correction_check` | A write without an ID may take effect again after the 15 minutes of S5. The script repeats most after 20. | Not run | Looser, but equal to S5 at baf784b5. In three runs, 19 to 34 such writes were still within the 15 minutes. |
+| `move_history`, `watch_load` | Their JavaScript clients, or the previous release's, had exited at the start unnoticed. `move_history` now requires that every client still runs, and skips the signature check for the previous release's token file. Its timeout is 580 s instead of 300, because a restore may wait 5 minutes. | Not run | Stricter for the clients, looser for the time. `watch_load` is stricter. |
+| `probe_write_delay` | It creates its token with a flag that exists. | Not run | As strict |
