@@ -14,5 +14,6 @@
 | GOAWAY while some streams are still free | Not built. It would change the behaviour of connections that work today. |
 
 **Cost.** Such a page has one more connection for each 32 streams. Beside 31 watches, a browser's other requests still take turns on one stream.
+An independent test found that Python's `httpx` ends all streams at any GOAWAY, so it now holds 31 watches on a connection instead of 32. Chromium, Firefox, Go, Node.js and haproxy keep theirs.
 
 **Test.** `TestHTTP2ConnectionThatIsFullOfWatchesRedirectsOtherRequests`. It replaces an expected failure that forbade a second connection, and uses a client that waits for a stream as a browser does.
