@@ -51,7 +51,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | access/partial_rekey_locks_out_node | fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
 | access/prefix_relocation_stalls_offboard | fixed | [prefix-cancels-relocation](bug-prefix-cancels-relocation.md) |
 | access/remove_during_refill_loses_values (and the waitForCopies leads) | fixed | [removal-counts-unverified-copies](bug-removal-counts-unverified-copies.md) |
-| access/remove_through_own_node_fails | fixed; open if the remaining node of `--admin-url` stops during the last request | [removal-through-own-node](bug-removal-through-own-node.md) |
+| access/remove_through_own_node_fails | fixed | [removal-through-own-node](bug-removal-through-own-node.md) |
 | access/removed_key_is_accepted_after_offboard | fixed | [removed-key-accepted](bug-removed-key-accepted.md) |
 | access/replace_refused_after_restart | fixed | [restarted-member-stays-inactive](bug-restarted-member-stays-inactive.md) |
 | access/restore_is_not_audited | fixed | [restore-not-audited](bug-restore-not-audited.md) |
@@ -274,7 +274,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Replace removes without successor | fixed | [replace-removes-without-successor](bug-replace-removes-without-successor.md) |
 | Ok-to-stop skips down limit | fixed | [ok-to-stop-skips-down-limit](bug-ok-to-stop-skips-down-limit.md) |
 | Parallel replacements lose majority, unstarted replacements lose values | fixed | [parallel-replacements](bug-parallel-replacements.md) |
-| Bit correction invents value, unreadable sector stops node (regressions of this round) | fixed | [damaged-block-stops-node](bug-damaged-block-stops-node.md) |
+| Bit correction invents value, unreadable sector stops node | fixed; open for a table's properties and footer, and for blocks with other records | [damaged-block-stops-node](bug-damaged-block-stops-node.md) |
 | Damaged copy has no placeholder, damaged large value blocks reads | fixed | [damaged-block-stops-node](bug-damaged-block-stops-node.md) |
 | Upgraded tokens escape offboard | fixed | [upgraded-tokens-escape-offboard](bug-upgraded-tokens-escape-offboard.md) |
 | Secret as --holder | fixed | [secret-in-audit-log](bug-secret-in-audit-log.md) |
@@ -510,7 +510,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | `status` named no cause for a shard without a lease | fixed | [missing-lease-has-no-diagnosis](bug-missing-lease-has-no-diagnosis.md) |
 | `cluster retire` accepted a successor that lacked writes | fixed | [retirement-loses-writes](bug-retirement-loses-writes.md) |
 | A node that missed the retirement served stale keys | fixed | [retired-cluster-serves-stale-keys](bug-retired-cluster-serves-stale-keys.md) |
-| A create-only token can create a deleted key again | fixed | [create-only-revives-deleted-key](bug-create-only-revives-deleted-key.md) |
+| A create-only token can create a deleted key again | open, in whole or in part | [create-only-revives-deleted-key](bug-create-only-revives-deleted-key.md) |
 | A flood alone fired `ShiftkvReadsFailing` | fixed | [flood-fires-read-alert](bug-flood-fires-read-alert.md) |
 | A final token import kept a token that an earlier import had revived | fixed | [final-import-keeps-revoked-token](bug-final-import-keeps-revoked-token.md) |
 | A Raft message of a negative type made a node panic | fixed | [negative-raft-type](bug-negative-raft-type.md) |
@@ -733,7 +733,8 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | An edited token file added a token to a successor | fixed | [unsigned-token-files](bug-unsigned-token-files.md) |
 | A returning node deleted objects of the recovered history | fixed | [waived-node-deletes-live-objects](bug-waived-node-deletes-live-objects.md) |
 | A node that returned after `recover-without` erased the later writes | fixed | [waived-node-replaces-history](bug-waived-node-replaces-history.md) |
-| A waiver during the rolling upgrade lost later writes | fixed | [waiver-in-mixed-cluster](bug-waiver-in-mixed-cluster.md) |
+| A waiver during the rolling upgrade lost later writes | open | [waiver-in-mixed-cluster](bug-waiver-in-mixed-cluster.md) |
+| After a waiver, a restore succeeded without its keys, and `retire` accepted that successor | open | [waiver-keeps-change-count](bug-waiver-keeps-change-count.md) |
 | After a waiver, a failed write of a fast clock took effect | fixed | [waiver-keeps-fast-write-id](bug-waiver-keeps-fast-write-id.md) |
 | Versions repeated after `recover-without` | fixed | [waiver-repeats-versions](bug-waiver-repeats-versions.md) |
 | No client can write for 5 minutes after a waiver of the system shard | open | [waiver-stops-clients-writes](bug-waiver-stops-clients-writes.md) |

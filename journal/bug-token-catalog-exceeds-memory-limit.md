@@ -39,7 +39,7 @@ A listing or revocation decodes the catalog twice more. One that waits for 10 s 
 The kept tombstones are now measured by their weight too, so they take a fifth of the catalog, and at most one revocation more. The figures above are from before. A small node thus drops tombstones sooner, but only where the creation would otherwise fail.
 
 **Still open.** At 128 MiB, the revocation of a whole full catalog has no margin: one run of three exceeded the limit by 2 MiB, while Pebble held the entry and the catalog's records at once.
-Four later runs gave 126 to 130 MiB. `TestRevocationOfAFullCatalogFitsInTheMemoryLimit` is the expected failure. A node with less memory than the creating one is not protected.
+Four later runs gave 126 to 130 MiB, and an independent one 148 MiB with [an imported catalog](bug-full-catalog-stops-token-import.md), which may be an eighth larger. `TestRevocationOfAFullCatalogFitsInTheMemoryLimit` is the expected failure. A node with less memory than the creating one is not protected.
 
 | Attempt | Result |
 |---|---|
