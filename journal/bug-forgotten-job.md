@@ -29,7 +29,7 @@ A publisher's retry reaches a successor unattended only if its token works there
 With three killed nodes and a restored archive, the repetition had overwritten a later write. It now exits with 1.
 
 An independent test of that fix found two faults. A new restore alone did not rewrite the file (`token_file_lacks_restore`). And for 5 minutes after a waiver, the shards refused the jobs, and with them the tokens (`jobs_block_token_import`).
-Such an import now stores the tokens without the jobs, and exits with 1, so that the operator repeats it.
+Storing the tokens without the jobs was tried and undone, because a publisher's waiting retry then erased a write (`waiting_retry_precedes_jobs`). The import now waits for the shards.
 
 **Cost.** The follower reads the runs of three shards every 5 s, and rewrites `tokens.json` if they have changed. A repetition needs a new `--job` also if the restore has lost that job's keys.
 A job of the last 5 s is missing, and so is every job if the previous release runs `token import`. Their separate checksum lets that release still read the file.

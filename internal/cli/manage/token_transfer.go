@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -141,14 +142,8 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
-	var jobsError error
 	if request.IsDryRun = options.isDryRun; !request.IsDryRun {
-		if total, err = s.sendTokenRecords(ctx, request, records); err != nil && !isFinal && len(request.Jobs) > 0 {
-			// After a disaster, a data shard that refuses the jobs must not keep the publishers out.
-			jobsError, request.Jobs = err, nil
-			total, err = s.sendTokenRecords(ctx, request, records)
-		}
-		if err != nil {
+		if total, err = s.storeTokenRecords(ctx, request, records); err != nil {
 			if err = fmt.Errorf("import the tokens: %w", err); isFinal {
 				// A full catalog must not keep the tokens that the predecessor has revoked.
 				err = errors.Join(err, s.revokeProvisionalTokens(ctx, records, false))
@@ -172,11 +167,23 @@ func (s *session) importTokens(ctx context.Context, snapshot client.TokenSnapsho
 		err = fmt.Errorf(`%d tokens were left out, because different tokens of this cluster have their IDs. Find the creators of those in "shiftkv token list", `+
 			`run "shiftkv token revoke --keep-created %s", and repeat the import`, len(total.ConflictingIDs), strings.Join(total.ConflictingIDs, " "))
 	}
-	if jobsError != nil {
-		err = errors.Join(err, fmt.Errorf(`the tokens work, but the jobs may not be recorded, so a repeated import can overwrite later writes. `+
-			`Repeat this command as soon as "shiftkv status" shows that the shards accept write IDs: %w`, jobsError))
-	}
 	return err
+}
+
+// storeTokenRecords is sendTokenRecords, and waits while the shards refuse the write IDs of the jobs after a recovery.
+// No token may work before its jobs are recorded.
+func (s *session) storeTokenRecords(ctx context.Context, request adminapi.ImportTokensRequest, records []publicapi.TokenRecord) (adminapi.ImportedTokens, error) {
+	const retryDelay = 15 * time.Second
+	for deadline := time.Now().Add(wire.MaxWriteIDLead + time.Minute); ; {
+		total, err := s.sendTokenRecords(ctx, request, records)
+		if !errors.Is(err, publicapi.ErrWriteIDExpired) || time.Now().After(deadline) {
+			return total, err
+		}
+		s.reportf("Retrying in %v, because the shards refuse the predecessor's jobs for up to %v after a recovery.", retryDelay, wire.MaxWriteIDLead)
+		if err := sleep(ctx, retryDelay); err != nil {
+			return total, err
+		}
+	}
 }
 
 // sendTokenRecords sends request with each batch of records, and adds up the results.
