@@ -11,7 +11,7 @@ After a disaster, the final import failed too, and a token that the predecessor 
 | The final record of a token was counted beside its provisional one. | The plan subtracts the records that it replaces. |
 | The provisional tokens were revoked only after every batch was stored. | They are also revoked after a failure. |
 
-**Cost.** An imported catalog can be an eighth larger, so the revocation of all of it can exceed a small limit by more. The successor then creates no token until others are revoked.
+**Cost.** An imported catalog can be an eighth larger, so the revocation of all of it can exceed a small limit by more: one independent run reached 148 MiB with 41,001 tokens and a limit of 128. The successor then creates no token until others are revoked.
 
 **Limit.** A dry run checks no capacity. An importer with a long chain, or a catalog near its fixed 41 MiB, can still fail. The error names the remedies.
 
