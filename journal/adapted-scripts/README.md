@@ -43,3 +43,5 @@ The earlier ones have their verdicts in [the checks of format 8](../independent-
 | `correction_check` | A write without an ID may take effect again after the 15 minutes of S5. The script repeats most after 20. | Not run | Looser, but equal to S5 at baf784b5. In three runs, 19 to 34 such writes were still within the 15 minutes. |
 | `move_history`, `watch_load` | Their JavaScript clients, or the previous release's, had exited at the start unnoticed. `move_history` now requires that every client still runs, and skips the signature check for the previous release's token file. Its timeout is 580 s instead of 300, because a restore may wait 5 minutes. | Not run | Stricter for the clients, looser for the time. `watch_load` is stricter. |
 | `probe_write_delay` | It creates its token with a flag that exists. | Not run | As strict |
+
+Two runs of `move_history.py --archive --faults` confirmed that wait. Their first restore announced 5 minutes, and exited with 0 after them. The longer history then took about 3 minutes to check, so they passed after 514 and 563 s on a busy machine.
