@@ -125,6 +125,11 @@ func (r *runner) preloadKeys(ctx context.Context) error {
 
 // runLoadPhases sends the load from the cutoff to the end of the recovery window.
 func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) error {
+	resumeCollections, err := prepareHeapForIsolation(r.Scenario)
+	if err != nil {
+		return err
+	}
+	defer resumeCollections()
 	var load sync.WaitGroup
 	defer load.Wait()
 	ctx, stopLoad := context.WithCancel(ctx)
@@ -147,7 +152,7 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 	defer r.stopFollowers(followers)
 	warmUpEnd := time.Now().Add(s.GetRampUp() + warmUpDuration)
 	r.logger.Printf("load started; waiting for the first groups after the cutoff")
-	err := r.runPhase(ctx, "rotation", s.Schedule.Rotation, func(ctx context.Context) error {
+	err = r.runPhase(ctx, "rotation", s.Schedule.Rotation, func(ctx context.Context) error {
 		if r.restartCount == 0 {
 			timing.SleepUntil(ctx, warmUpEnd)
 		}
