@@ -59,13 +59,27 @@ So ten passes in a row do not show that the storm has ended. What starts these, 
 On another machine, whose virtual processors waited 580 to 840 s for their host in each round, cfe75e43 passed four runs of slow links. Two that shared the worst round missed 51,962 and 57,246 reads, and twelve runs of the script were inconclusive.
 There, `insider` missed no read in three runs, with medians of 14.0, 14.1 and 10.7 ms, of which the second was invalid. 823e91b0 had 11.2 and 10.8 ms, and missed 188,081 reads in an invalid run with a wait of 1,294 s.
 
+### A traced series
+
+The script's scenario ran eight at a time, on 4 cores each, with the nodes of 4ad8c08a or a few commits later. A monitor sampled the links' queues and the steal every 50 ms, and the harness logged its collections and each late poll of a link.
+
+**All 48 runs were valid and missed no read** (seeds 10 to 17, and so on to 60 to 67). No link's poll was over 33 ms late, so the harness's collections did not stall the links there. The storm did not recur by itself, and its start is still not established.
+
+- The worst median of one second was 187 to 503 ms. It mostly came 3 to 6 s after the block, 11 to 14 s after it, just after a crashed node's restart, or before the attack.
+  In the worst run, states added 900 to 2,400 datagrams a second, the longest queue was under 45% full, and the median was normal after 3 s.
+- **A stall alone rarely starts it.** 16 further runs stopped every process once for 60, 100, 150 or 250 ms, 4 or 12 s into the attack. The 8 with up to 100 ms were valid and missed no read. A longer stall makes a run invalid, and 1 of those 8 had a storm: 150 ms, with 3,027 misses of A1.
+  Its median had risen to 271 ms in the second before, and the stall's second had 1,400 further datagrams of maintenance's copies.
+- In that storm's fourth second, the kinds that had grown most were barriers, by 1,600 datagrams, and proposals, by 700, for 39 new writes a second. The clients' packets were not counted.
+
+So the likely start is a short stall during a burst of maintenance, which would make it [the known bug](bug-retry-storm-on-slow-machines.md#open). That rests on one storm. No rule was tried, because a change could not be told from chance at this rate. The repeated proposals are the next lead.
+
 ## What stands in the way of the other targets
 
 | Target | Result | Obstacle, and its measurement |
 |---|---|---|
 | No storm after a stall | Missed | [The first hedge alone fills a link](bug-clients-fill-shared-link.md), and each rule against it gave up reads at blocked nodes. |
 | Writes yield before reads miss | Missed at six times their rate | [A refused write costs as many packets as an admitted one.](bug-excess-writes-fill-links.md) |
-| Three valid passes of `zone-loss` | None | [The generator lags at each return.](zone-loss.md#without-the-limit-on-sockets) |
+| Three valid passes of `zone-loss` | One | [The generator needs a quiet host, and 22 GiB.](zone-loss.md#the-generators-collections-and-page-faults) |
 | Three valid passes of `overload` | None | [Hedges and connections precede any report.](overload-report.md#what-stands-in-the-way) |
 | A3 | Met for hot writes and a moving page | [An onset](bug-hot-shard-onset-loads-one-member.md) and [a wide moving range](bug-moving-hot-range.md) exceed it. |
 | A6 with full buffers | Unchanged | [Each option weakens the copies or their durability.](bug-maintenance-exceeds-limit.md) |

@@ -59,7 +59,7 @@ The other miss was a cold read without a descriptor, at the first return.
 The last run lost each zone in turn, 15 s after the previous return, and passed `status --check`. Its generator was late in five steps of 5 s, about 25 s apart, for a cause that is not established. That delay counts in the latencies.
 It also had [a milder return](zones-in-the-harness.md#the-descriptors-of-an-isolated-zone) than the failed run: the returning zone's clients kept their limit of 5,120 sockets for 10 s.
 That limit and the separate process came together, so **the run does not show that the nodes withstand the whole backlog of a returning zone.** The only run with that backlog at 256 nodes, and with enough descriptors during the loss, ended in the overload.
-**So no valid run of `zone-loss` has passed at 256 nodes.** `insider-zones` and `insider-15-percent` were not repeated on that commit.
+**So no valid run of `zone-loss` had passed at 256 nodes by then.** `insider-zones` and `insider-15-percent` were not repeated on that commit.
 
 `insider-15-percent` needed no change. Its groups of 41 cost 12.6 datagrams a read before the attack, against 9.8 with 27 members: 1.8 more for barriers, and 0.5 for Raft.
 [Its earlier 13.5% of misses](distance.md#256-real-nodes) came with 15% of steal and began before the attack, so that machine was saturated.
@@ -80,7 +80,7 @@ Each of these runs is invalid by its lag. At 256 nodes, a return raised the wors
 **The generator's 20,000 descriptors still bound the burst.** On seed 34, 11 to 66 dials for 1,000 reads of the other zones failed for lack of one at the returns, and some of the returning zone's must have failed too.
 
 **A failed attempt at a valid run.** The late steps looked like garbage collections, so one variant of the generator collected only before each isolation. On seed 36, its lag was 245 ms, and **1,704 of 844,307 reads missed**, most of them silent.
-Whether its page faults or a return caused that was not traced. The variant was dropped. So no valid run has passed at 256 nodes yet.
+Whether its page faults or a return caused that was not traced. The variant was dropped. So no valid run had passed at 256 nodes by then.
 
 ### With cores for the generator alone
 
@@ -93,3 +93,27 @@ Both runs had 256 nodes on an idle 32-core machine, and clients without the remo
 
 The generator used 4.5 cores on average, so its bursts need over twelve. One process is all three zones' clients, and the burst of a returning zone delays the others.
 A valid run probably needs a generator for each zone, which is not built. The first run's misses that its lag does not explain were not traced.
+
+### The generator's collections and page faults
+
+**The guess above was wrong: the lag came mostly from garbage collections, and not from the returns.** These runs logged each collection, each late read and the open descriptors. All had 256 nodes on one 32-core machine.
+
+| Generator | Seed; `--load-cores` | Steal | Lag | Missed reads elsewhere | When reads were late |
+|---|---|---|---|---|---|
+| Unchanged | 901; none | 0.6% | 99 ms | 0 | At each of six collections during a loss, and at no return |
+| Unchanged | 811; 8 | 11.9% | 1,824 ms | 79,920 | For 10 s or more after each loss |
+| No collections | 901; none | 1.5% | 127 ms | 0 | At two losses and two returns |
+| No collections | 811; 8 | 0.1% | 118 ms | 3 cold reads | At the returns, with 4,700 to 9,500 dials that lacked a descriptor |
+| No collections, and resident memory | 901; none | See below | | No result within 400 s | |
+| **The same** | 903; none | 0.0% | **8 ms** | **0** | Never over 50 ms. **Valid, and passed.** The slowest write took 3.6 s. |
+
+An isolated zone's waiting reads have 63 to 89 MB of stacks, and its apps try every node, which grows the live heap from 150 to 1,050 MB. A collection then takes 100 to 290 ms, and up to 1.2 s on 8 cores of a busy host.
+Without collections, the bursts need new pages instead. So the generator now makes its heap resident before the load, and collects only at half of the free memory. Page faults were not counted, so their part rests on one run of each kind.
+
+**The 20,060 misses were probably the generator's.** That run's tables are gone. Its seed and cores missed 79,920 reads when repeated, over half of them started or ended late in the generator, which was also out of descriptors. Every miss followed a loss.
+With no collection, the same nodes missed 3. That run also had a quieter host, so the two causes were not measured apart.
+
+**Cost.** The generator needs 22 GiB instead of about 5. In the run without a result, the virtual processors waited 5,195 s for their host, and 1,707 s in the next run, of another scenario. Whether touching that memory added to it is not known.
+The descriptors still bound a return: in the valid run, 570 to 1,090 dials of the other zones lacked one at each. One valid pass is fewer than the three that were the target.
+
+**Test.** `TestOnlyAnIsolatedZoneSuspendsCollections`.
