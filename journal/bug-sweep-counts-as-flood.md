@@ -12,7 +12,7 @@ These are the requests a second at a node that is not flooded, with 128 nodes on
 | The file again | 38; 120 | 55 to 62; 174 to 197 | About 1.68 |
 
 So a read of the sweep costs about 3.3 requests, and the flood itself adds 0.35 to 0.4 in its worst window. That is within the promise, and above the goal of 1.2.
-On 24 nodes with 20,000 keys and no flood, the sweep's 14.6 reads a second came with 31 to 76 further requests, and 53 on average.
+On 24 nodes with 20,000 keys and no flood, the sweep's 14.6 reads a second came with 31 to 79 further requests, and 57 on average.
 
 **Fix.** A8 subtracts three requests for each answered read of the sweep: the client's, the coordinator's and one fetch. The limit, the baseline and every scenario are unchanged.
 
@@ -23,5 +23,8 @@ On 24 nodes with 20,000 keys and no flood, the sweep's 14.6 reads a second came 
 | Subtract two requests, which need no measurement | Tried first. The third run above then had 1.51, of which the sweep was still 0.11. **Three was chosen after that failure,** from the run without a flood. |
 | Sweep during the baseline too, or scale the baseline | The flood could then add half of a larger baseline. |
 | A smaller or longer sweep | It reads fewer keys, or lowers the load. |
+
+**Runs with the fix.** Four runs had 16 cores each, two at a time, and all were invalid. Seeds 201 and 202 had an A8 of 1.47 and 1.35 and missed no read, with lags of 121 and 203 ms on a machine that was 78% busy.
+Seeds 202 and 203 collapsed on a starved host, with lags of over 2 s, 155,057 and 165,482 misses of A1, and an A8 of 1.57 and 1.47.
 
 **Tests.** Three cases of `TestEachGateCanFail`: 45% beside a sweep passes, 55% fails, and missed reads explain no requests.
