@@ -18,4 +18,6 @@ The operator restarts the named nodes with the new program. With that step, the 
 
 **Not covered.** The previous command line at a previous node has no check. A node that starts with the previous program during the seconds of the switch is not noticed.
 
+The simulator's operator did not know that step, so six seeds of `TestRosterChangesAndResetsUnderFaults` and `TestLaterWritesWinOverNamedImportsAcrossResets` failed. It now restarts those nodes after the refusal, with the same seeds and limits.
+
 **Test.** `TestGenerationSwitchIsRefusedWhileANodeRunsThePreviousProgram`.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
@@ -93,10 +94,21 @@ func (o *operator) drawLostNodes(shard wire.ShardID) ([]wire.NodeID, error) {
 	return lost, nil
 }
 
-// waiveNodes ignores errors, because the step that needs the waiver is repeated.
+// waiveNodes ignores other errors, because the step that needs the waiver is repeated. If the waiver is refused for nodes with
+// the previous program, it restarts them with the new one, as the runbook says.
 func (o *operator) waiveNodes(via wire.NodeID, ids []wire.NodeID) {
-	if waived, _ := callAdmin(o.Cluster, via, (*admin.Service).RecoverWithoutNodes, adminapi.NodeSelection{IDs: ids}); len(waived.IDs) > 0 {
+	waived, err := callAdmin(o.Cluster, via, (*admin.Service).RecoverWithoutNodes, adminapi.NodeSelection{IDs: ids})
+	if len(waived.IDs) > 0 {
 		o.faults.counts["recovery_waiver"]++
+	}
+	if !errors.Is(err, adminapi.ErrRefused) || !strings.Contains(err.Error(), "run the previous release") {
+		return
+	}
+	for _, id := range o.activeNodes {
+		if process := o.GetNode(id); process != nil && process.GetNodeStatus().Formats.Newest < wire.SafetyFormat {
+			o.SetProgram(wire.FormatVersion, id)
+			o.Restart(id)
+		}
 	}
 }
 

@@ -74,9 +74,6 @@ func (s *Service) RecoverWithoutNodes(ctx context.Context, actor wire.Token, sel
 	if err := checkTicketPresent(ctx); err != nil {
 		return waived, err
 	}
-	if err := s.checkGenerationSwitch(ctx, actor); err != nil {
-		return waived, err
-	}
 	waivedNodes, newestNodes := make([][]wire.NodeID, s.Genesis.ShardCount+1), make([][]wire.NodeID, s.Genesis.ShardCount+1)
 	visitShards(0, s.Genesis.ShardCount, func(shard wire.ShardID) {
 		diagnosis := s.diagnoseShard(ctx, api.DiagnosisRequest{Shard: shard})
@@ -88,6 +85,12 @@ func (s *Service) RecoverWithoutNodes(ctx context.Context, actor wire.Token, sel
 	if ids := mergeNodeLists(newestNodes); len(ids) > 0 {
 		return waived, adminapi.ErrRefused.WithDetail(
 			"nodes %v are running, and have newer entries than every other node: restore their disks' syncs and their links to all peers", ids)
+	}
+	if len(mergeNodeLists(waivedNodes)) == 0 {
+		return waived, ctx.Err()
+	}
+	if err := s.checkGenerationSwitch(ctx, actor); err != nil {
+		return waived, err
 	}
 	visitShards(0, s.Genesis.ShardCount, func(shard wire.ShardID) {
 		if len(waivedNodes[shard]) > 0 {
