@@ -13,7 +13,16 @@ Every waiver below 10 nodes includes that shard.
 
 **Open.** The catalog records no switch of a data shard alone. Its epoch has a time too, but each rotation moves that by a second, so a long restore that follows a waiver would fail at its end. That option was rejected by reasoning.
 A restore that resumes from `--checkpoint` after the waiver is not covered either. `TestRestoreFailsAfterARecoveryOfADataShard` is the expected failure.
-
-During a restore, `node recover-without` also exits with 2 and `wait for nodes []` although it has committed, because it waits for shards that the restore keeps closed. That has no test.
+A waiver after `succeed` is not covered, because `retire` sees only that file (`retire_with_earlier_file`).
 
 **Test.** `TestRestoreFailsAfterARecoveryOfTheSystemShard`.
+
+## The waiver waited for the restore
+
+Fixed. In the same script, `node recover-without` exited with 2 and `wait for nodes []` although it had committed.
+
+**Cause.** It waited until no shard was unavailable, and the status also counts those that a restore keeps closed.
+
+**Fix.** It waits until every shard answers, which needs a barrier of the recovered group, and reports how many stay closed. In that script it now exits with 0 after 22 s, instead of 2 after 80 s (one run each).
+
+**Test.** `TestWaiverWaitsOnlyForShardsThatDoNotAnswer`.

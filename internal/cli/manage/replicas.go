@@ -120,15 +120,21 @@ func (s *session) recoverWithoutNodes(ctx context.Context, ids []wire.NodeID) er
 	defer cancel()
 	return s.waitUntil(ctx, func() (bool, string, error) {
 		status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatus)
-		if err != nil || status.UnavailableShardCount == 0 {
-			return true, "every shard is available; replace or remove nodes " + adminapi.FormatNodeIDs(waived.IDs) + " if they are down", err
+		// A shard that a restore keeps closed has recovered once it answers. Only that restore can open it.
+		unansweredCount := len(slices.DeleteFunc(status.Shards, adminapi.ShardStatus.HasAnswered))
+		if err != nil || unansweredCount == 0 {
+			progress := "every shard is available"
+			if status.UnavailableShardCount > 0 {
+				progress = fmt.Sprintf("every shard answers, but %d stay closed until their restore is complete", status.UnavailableShardCount)
+			}
+			return true, progress + "; replace or remove nodes " + adminapi.FormatNodeIDs(waived.IDs) + " if they are down", err
 		}
 		// A member that has only just restarted was not waiting yet.
 		if status.AwaitedNodesHint != "" || slices.ContainsFunc(ids, func(id wire.NodeID) bool { return slices.Contains(status.AwaitedNodes, id) }) {
 			_, err = sendAction(ctx, s, adminapi.RecoverWithoutNodes, selection)
 		}
 		return false, fmt.Sprintf("%d shards are unavailable, and wait for nodes %v; each needs a majority of its members running",
-			status.UnavailableShardCount, status.AwaitedNodes), err
+			unansweredCount, status.AwaitedNodes), err
 	})
 }
 

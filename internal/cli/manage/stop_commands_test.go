@@ -43,7 +43,7 @@ func runWithStatus(t *testing.T, command *cobra.Command, status adminapi.Cluster
 // runWithStatusSource is runWithStatus with the result of getStatus, which receives the path of each request.
 func runWithStatusSource(t *testing.T, command *cobra.Command, getStatus func(path string) adminapi.ClusterStatus, staleRosterCount int64, arguments ...string) error {
 	var rosterCount atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return runWithHandler(t, command, arguments, func(writer http.ResponseWriter, request *http.Request) {
 		var document any
 		switch status := getStatus(request.URL.Path); request.URL.Path {
 		case publicapi.ReadinessPath:
@@ -78,7 +78,12 @@ func runWithStatusSource(t *testing.T, command *cobra.Command, getStatus func(pa
 		if err := json.NewEncoder(writer).Encode(document); err != nil {
 			t.Error(err)
 		}
-	}))
+	})
+}
+
+// runWithHandler runs command with handler as its administration listener.
+func runWithHandler(t *testing.T, command *cobra.Command, arguments []string, handler http.HandlerFunc) error {
+	server := httptest.NewServer(handler)
 	defer server.Close()
 	tokenPath := filepath.Join(t.TempDir(), "token")
 	if err := os.WriteFile(tokenPath, []byte(auth.NewSecret(strings.Repeat("0", 32))), 0o600); err != nil {
