@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
@@ -48,7 +49,7 @@ undo it with --cancel.`,
 			s.lostShards = append(s.lostShards, wire.ShardID(shard))
 		}
 		if s.acceptedLossCodes = *acceptedCodes; !*isCancel {
-			return s.removeNodes(ctx, ids)
+			return s.explainRemovalError(ctx, s.removeNodes(ctx, ids))
 		}
 		if _, err := sendAction(ctx, s, adminapi.UndrainNodes, adminapi.NodeSelection{IDs: ids}); err != nil {
 			return err
@@ -90,6 +91,20 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 		}
 		s.reportf("Not drained yet: %v", err)
 	}
+}
+
+// explainRemovalError adds the cause to a timeout of the cluster, if the status shows that the system shard is unavailable.
+func (s *session) explainRemovalError(ctx context.Context, err error) error {
+	if !errors.Is(err, publicapi.ErrUnavailable) {
+		return err
+	}
+	status, statusError := callAdmin(ctx, s, (*adminapi.Client).GetStatus)
+	if statusError != nil || len(status.Shards) == 0 || status.Shards[wire.SystemShard].HasAnswered() {
+		return err
+	}
+	return fmt.Errorf(`%w
+Shard 0 is unavailable, and every removal needs it, also with --lost-shard. Start the nodes that are down, and see "shiftkv status".
+If a majority of its members is lost for good, keep all disks, and see "shiftkv backup salvage --help"`, err)
 }
 
 func (s *session) describeDeletionTime() string {

@@ -2,6 +2,7 @@ package manage
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -51,5 +52,16 @@ func TestWaiverWaitsOnlyForShardsThatDoNotAnswer(t *testing.T) {
 	}
 	if err := runWaiver(adminapi.ShardStatus{Shard: 2}); err == nil || !strings.Contains(err.Error(), "1 shards are unavailable") {
 		t.Errorf("with one shard that does not answer, got %v, expected a timeout that counts only that shard", err)
+	}
+}
+
+func TestTimeoutOfARemovalNamesAnUnavailableSystemShard(t *testing.T) {
+	for _, isAvailable := range []bool{false, true} {
+		err := runWithHandler(t, newNodeRemoveCommand(), []string{"2", "--lost-shard", "1", "--accept-data-loss", "--timeout", "1s"}, newOutageHandler(map[string]any{
+			adminapi.StatusPath: adminapi.ClusterStatus{Shards: []adminapi.ShardStatus{{IsAvailable: isAvailable}, {Shard: 1}}},
+		}))
+		if !errors.Is(err, publicapi.ErrUnavailable) || strings.Contains(err.Error(), "Shard 0 is unavailable") == isAvailable {
+			t.Errorf("with isAvailable = %t for shard 0, got %v, expected a timeout that names that shard only if it is unavailable", isAvailable, err)
+		}
 	}
 }
