@@ -12,7 +12,11 @@ Approving every unreachable node was rejected, because it would worsen [another 
 **A regression of that fix,** found by an independent test of it: `--limit` without `localhost` skipped the request for the status, so the playbook installed a program on a stopped node before any check.
 It now refuses such a limit (`TestPlaybookStartsNoNodeIfItsLimitSkipsTheRequestForTheStatus`).
 A later test reached the same start with a revoked token, a missing command line and `--limit 127.0.0.1`, because any absence of the status counted as an outage.
-The start now needs a fact that the first play sets only if the error names no refused token, untrusted certificate or missing file (`TestPlaybookStartsNoNodeIfItsTokenIsRefused`). Any other error, such as that of a wrong URL, still looks like an outage. So does an untrusted certificate if another URL refuses the connection, because the command line reports only the latter (`playbook_untrusted_certificate`).
+The start now needs a fact that the first play sets only if the error names no refused token, untrusted certificate or missing file (`TestPlaybookStartsNoNodeIfItsTokenIsRefused`). Any other error, such as that of a wrong URL, still looks like an outage.
+
+An untrusted certificate did too if another URL refused the connection (`playbook_untrusted_certificate`). The command line dropped the error of a misconfigured URL, so that its attempts would continue.
+It now appends that error's text (`TestErrorNamesAnUntrustedCertificateBesideARefusedConnection`), and in that script the playbook installs nothing.
+The cost is that the playbook also stops in a real outage, if no node answers and one URL has an untrusted certificate or gives 401, 403 or 404. Its output names that URL, which the operator must correct or omit.
 
 **Tests.** `TestPlaybookStartsStoppedNodesThatAGroupNeeds` and `TestPlaybookRestartsNoReachableNodeWithoutAnApproval` run the playbook with a stub command line.
 

@@ -142,11 +142,12 @@ func selectAdminNode(ctx context.Context, nodes []*adminNode) (*adminNode, error
 	if selected = cmp.Or(selected, fallback.Load()); selected != nil {
 		return selected, nil
 	}
-	// One wrong URL must not end the attempts while another may recover.
-	if err := failover.SelectError(errs...); !failover.IsMisconfiguration(err) || !slices.ContainsFunc(errs, adminapi.IsTransient) {
+	err := failover.SelectError(errs...)
+	if !failover.IsMisconfiguration(err) || !slices.ContainsFunc(errs, adminapi.IsTransient) {
 		return nil, err
 	}
-	return nil, failover.SelectError(slices.DeleteFunc(errs, failover.IsMisconfiguration)...)
+	// One wrong URL must not end the attempts while another may recover, so the result has only the text of its error.
+	return nil, fmt.Errorf("%w; another URL: %s", failover.SelectError(slices.DeleteFunc(errs, failover.IsMisconfiguration)...), err.Error())
 }
 
 func (node *adminNode) probeStatus(ctx context.Context) error {

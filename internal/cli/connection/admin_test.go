@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -147,6 +148,22 @@ func TestActionSurvivesOneFaultyNode(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The upgrade playbook searches the message for "x509" to distinguish a wrong configuration from an outage.
+func TestErrorNamesAnUntrustedCertificateBesideARefusedConnection(t *testing.T) {
+	t.Parallel()
+	untrusted := httptest.NewUnstartedServer(http.HandlerFunc(serveAsHealthyNode))
+	untrusted.Config.ErrorLog = log.New(io.Discard, "", 0)
+	untrusted.StartTLS()
+	defer untrusted.Close()
+	stopped := httptest.NewServer(nil)
+	stopped.Close()
+	settings := newTestSettings(new(failover.Resolver), untrusted.URL, stopped.URL)
+	settings.Timeout = 2 * time.Second
+	if err := revokeToken(t, settings); !adminapi.IsTransient(err) || !strings.Contains(err.Error(), "x509") {
+		t.Errorf("got %v, expected a transient error that names the untrusted certificate", err)
 	}
 }
 
