@@ -15,6 +15,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 // sendBody ends the response after 15 s, as a node does.
@@ -80,6 +81,41 @@ func TestScansOverASlowLinkOutlastAnOutageWithinTheirTimeout(t *testing.T) {
 	if err := runScansOverSlowLink(t, 8, time.Hour); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("with an outage of an hour, got %v, expected ErrUnavailable", err)
 	}
+}
+
+// runScanThroughOutage has one paused node during an outage of 95 s. For 45 s after it, other downloads make each response too slow.
+func runScanThroughOutage(t *testing.T, isDownloadInterrupted bool) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		idleLink, busyLink := sharedLink{make(chan struct{}, 1), 11 * millisecond}, sharedLink{make(chan struct{}, 1), 30 * millisecond}
+		body, startedAt := ScanPage{Entries: []entrycodec.Entry{{Key: "key", Value: make([]byte, 1_000_000)}}}.Encode(), time.Now()
+		network := startFakeNetwork(t, 3, func(received receivedRequest) behaviour {
+			switch elapsed := time.Since(startedAt); {
+			case received.index == 0 && isDownloadInterrupted:
+				return func(writer http.ResponseWriter, _ *http.Request) {
+					writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+					_, _ = writer.Write(body[:len(body)/2]) // The client may have cancelled.
+				}
+			case received.index == 1:
+				return dropRequest
+			case elapsed < 95*time.Second:
+				return sendProblem(publicapi.ErrUnavailable, "")
+			case elapsed < 140*time.Second:
+				return busyLink.sendBody(received, body)
+			default:
+				return idleLink.sendBody(received, body)
+			}
+		})
+		_, err = network.client.Scan(t.Context(), ScanRequest{Shard: 1, IncludeValues: true})
+	})
+	return err
+}
+
+// The timeout of the paused node's attempt follows a download, so it uses the only renewal of the scan's timeout.
+func TestScanOutlastsAnOutageThatInterruptsItsDownload(t *testing.T) {
+	if err := runScanThroughOutage(t, false); err != nil {
+		t.Fatalf("without an interrupted download: %v", err)
+	}
+	knownbug.ExpectFailure(t, "bug-feed-stalls-on-slow-link", runScanThroughOutage(t, true))
 }
 
 // The link carries one response with changes in about 6 s, and each of 7 parts has two.
