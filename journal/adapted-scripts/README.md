@@ -44,4 +44,4 @@ The earlier ones have their verdicts in [the checks of format 8](../independent-
 | `move_history`, `watch_load` | Their JavaScript clients, or the previous release's, had exited at the start unnoticed. `move_history` now requires that every client still runs, and skips the signature check for the previous release's token file. Its timeout is 580 s instead of 300, because a restore may wait 5 minutes. | Not run | Stricter for the clients, looser for the time. `watch_load` is stricter. |
 | `probe_write_delay` | It creates its token with a flag that exists. | Not run | As strict |
 
-Two runs of `move_history.py --archive --faults` confirmed that wait. Their first restore announced 5 minutes, and exited with 0 after them. The longer history then took about 3 minutes to check, so they passed after 514 and 563 s on a busy machine.
+In 3 of 18 runs of `move_history.py --archive --faults`, the first restore announced that wait, and exited with 0 after it. The longer history takes minutes to check: on a busy machine, two passed after 514 and 563 s, and the third was still checking at 600 s.
