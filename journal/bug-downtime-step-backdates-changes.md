@@ -24,7 +24,8 @@ With idle shards and `--brief-step`, the script's `undo` and `restore` both exit
 **Cost.** A backward step makes the whole downtime unrestorable, even if no change was misdated. For a running follower, the undated range lasts until at least 6 s after the step.
 
 **A running follower.** A test of that fix, `running_follower_misses_clock_step`, stepped two of three clocks, and let the follower read from the third node. That node measures only every few minutes, so the change counted as a slow commit and kept its time.
-A change that precedes `ConfirmedUntil` by over 6 s was saved after it in either case, so it now gets the time of its arrival (`TestLateChangeGetsTheTimeOfItsArrival`). A restore of the point before it then has the earlier value.
+Commit 36cf7f2a gave such a late change the time of its arrival, and was withdrawn. In an independent test with correct clocks and stalled disks, `slow_commit_misdated`, that time hid the shard's next writes from `restore --time`, or made a whole outage unrestorable.
+A slow disk is likelier than this step. The time of the shard's next change would be a better bound, but it can arrive in a later batch. `TestStepThatOnlyTheLeaderSeesBackdatesNoChange` is the expected failure.
 
 **Open.** After a downtime, the node that answers may not know of the step: it has restarted, its own clock did not step, or it runs the previous release (`feed_node_misses_clock_step`). Passing the step between nodes needs a new field in their messages, and was not built.
 Storing the step would cover a later restart, but not a step at a restart. Take a cluster that is off for 60 s, accepts a write with clocks that are 20 s behind,

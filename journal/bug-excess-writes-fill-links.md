@@ -53,4 +53,4 @@ A limit without a state, which applied only while the delay exceeded the thresho
 
 ## A full uplink
 
-Writes now [yield to a queue between zones](bug-full-uplink-fails-reads.md) too, a few seconds after it has begun. Values above 4 KiB still keep it full.
+Writes do not [yield to a queue between zones](bug-full-uplink-fails-reads.md).

@@ -1,6 +1,6 @@
 # Writes that fill a zone's uplink fail reads
 
-Fixed for values of up to 4 KiB, apart from the first seconds. **Found by** an independent test of [the rule for local peers](bug-longer-route-stops-rotation.md) (`full_uplink_fails_reads.py`).
+Open. The rule below is commit e79c46f5, and [was withdrawn](#why-it-was-withdrawn). **Found by** an independent test of [the rule for local peers](bug-longer-route-stops-rotation.md) (`full_uplink_fails_reads.py`).
 It gives three zones of seven nodes an uplink of 20 Mbit/s each, and sends 100 GETs and 100 PUTs of 3 KB a second as plain HTTP. 6 to 18% of the reads got 503, against 1 to 5% before that rule, and 20 to 60% with the release.
 
 **Cause.** An uplink's queue delays no local peer, so leaders admitted every value. [The windows](bulk-window.md) pinged near peers, so they never saw that queue either, before or after the rule.
@@ -42,4 +42,9 @@ With it, none was in two runs each of 100 to 220, 100 to 300 and 100 to 500 ms. 
 
 [The storm script](busy-links.md) missed no read on seeds 1 to 3, with the rule and with 4ad8c08a. The median read took 119 to 121 ms against 114 to 119, and the median write 136 to 144 ms against 129 to 132.
 
-**Tests.** `TestBulkMessagesYieldToTheQueueOfAnUplink` has round trips of 500 ms without the rule. `TestOtherDelaysAreNoQueueOfAnUplink` fails without any one of the signs.
+## Why it was withdrawn
+
+An independent test, `other_traffic_on_uplink_refuses_writes`, let another program copy files over links of 100 Mbit/s, of which the store used a small part. Leaders took that queue for their own, and 1,465 of 2,400 writes were not saved, against 2 without the rule.
+Round trips do not show whose queue it is. That trigger is ordinary, whereas this bug needs more writes than the uplink can carry. A rule that also checks whether yielding shortens the queue was not tried.
+
+**Test.** `TestBulkMessagesYieldToTheQueueOfAnUplink` is the expected failure.

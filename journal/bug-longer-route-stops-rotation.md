@@ -42,8 +42,8 @@ With the rule, [the busy links](busy-links.md) missed no read in 7 valid runs of
 
 ## Costs
 
-- A queue on a link that only other zones' traffic passes, such as a site's uplink, needs [further evidence](bug-full-uplink-fails-reads.md) before it limits values or pauses maintenance.
-- A queue that never empties in 2 to 4 s does neither, apart from its variation.
+- A queue on a link that only other zones' traffic passes, such as a site's uplink, no longer limits values or pauses maintenance. The release did neither. No test has such a link.
+- Nor does a queue that never empties in 2 to 4 s, apart from its variation.
 
 **Tests.** `TestLeaderAdmitsValuesAfterRoutesBetweenSitesBecomeLonger` saved 41 to 71% of its writes without the rule. Also `TestLeaderAdmitsValuesAfterAllRoutesBecomeLonger`, `TestDelayOfLocalPeersLimitsTheAvoidableDelay`,
 `TestMaintenanceDoesNotPauseOnAVeryLongRoute`, `TestOnlyMaintenanceYieldsToANewDelay` and `TestMaintenanceStopsYieldingToALastingDelay`.

@@ -109,7 +109,8 @@ func (c *timeChecker) checkBatch(batch client.ChangeBatch, m *manifest) []Change
 		return true
 	}
 	// A step that was corrected before this batch leaves no trace in the times of an idle shard.
-	if !batch.ClockSteppedBackAt.IsZero() && batch.ClockSteppedBackAt.After(p.ConfirmedUntil.Add(-clockTolerance)) {
+	hasUncheckedStep := !batch.ClockSteppedBackAt.IsZero() && batch.ClockSteppedBackAt.After(p.ConfirmedUntil.Add(-clockTolerance))
+	if hasUncheckedStep {
 		m.openUndatedRange(now)
 	}
 	previousReadings := slices.Clone(c.readings)
@@ -120,15 +121,12 @@ func (c *timeChecker) checkBatch(batch client.ChangeBatch, m *manifest) []Change
 	for index := range changes {
 		change := &changes[index]
 		shardIndex := c.sharding.GetShard(change.Key) - 1
-		// A late change is a slow commit, or follows a step that this batch's node has missed. Either was saved after ConfirmedUntil.
-		isLate := change.Time.Before(p.ConfirmedUntil.Add(-clockTolerance))
-		isBackdated := isLate && (!c.clock.isCurrent(p.ConfirmedUntil) || !c.clock.isCurrent(c.readings[shardIndex])) ||
+		// Only a current reading tells a slow commit from a backward step of less than maxCommitDelay.
+		isBackdated := change.Time.Before(p.ConfirmedUntil.Add(-clockTolerance)) && (hasUncheckedStep || !c.clock.isCurrent(c.readings[shardIndex])) ||
 			change.Time.Before(c.completeUntil[shardIndex].Add(-clockTolerance)) && !c.hasBeenCurrent[shardIndex]
 		if isBackdated || !acceptTime(shardIndex, change.Time) {
 			change.Time, isConfirmed = c.clock.getUpperBound(change.Time), false
 			m.openUndatedRange(change.Time)
-		} else if isLate {
-			change.Time = now
 		}
 	}
 	for shardIndex, reading := range c.readings {

@@ -87,16 +87,12 @@ func (w *bulkWindow) chargeDatagrams(count int) {
 }
 
 // drawPingedPeers returns two peers, so that the first reply rarely waits for a blocked or slow one. They are distinct if
-// possible, and only then near, or remote while the uplink has a queue.
+// possible, and only then near.
 func (w *bulkWindow) drawPingedPeers() [2]wire.NodeID {
 	e := w.endpoint
-	isPreferred := e.RoundTrip.IsNear
-	if e.hasUplinkQueue() {
-		isPreferred = e.RoundTrip.isRemote
-	}
 	drawPeerExcept := func(excluded wire.NodeID) wire.NodeID {
 		isUsable := func(peer wire.NodeID) bool { return peer != excluded && !e.IsSuspected(peer) }
-		if peer := e.drawPeer(func(peer wire.NodeID) bool { return isPreferred(peer) && isUsable(peer) }); isUsable(peer) {
+		if peer := e.drawPeer(func(peer wire.NodeID) bool { return e.RoundTrip.IsNear(peer) && isUsable(peer) }); isUsable(peer) {
 			return peer
 		}
 		return e.drawPeer(isUsable)

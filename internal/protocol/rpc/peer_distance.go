@@ -45,16 +45,14 @@ func (p *peerDistance) hasDistance() bool { return p != nil && p.isMeasured }
 // is too common for that.
 func (p *peerDistance) needsConfirmation() bool { return !p.isMeasured || p.matchCount > 1 }
 
-// compareWithLastSample returns a negative rise if sample is the shorter one, and zero without isCompared.
-func (p *peerDistance) compareWithLastSample(now, sample time.Duration) (rise time.Duration, isCompared bool) {
+// compareWithLastSample ignores a fall, which may only mean that the last request needed a handshake.
+func (p *peerDistance) compareWithLastSample(now, sample time.Duration) (rise time.Duration, isRise bool) {
 	if now < p.nextComparisonAt {
 		return 0, false
 	}
-	if isCompared = p.nextComparisonAt != 0; isCompared {
-		rise = sample - p.lastSample
-	}
+	rise, isRise = sample-p.lastSample, p.nextComparisonAt != 0 && sample >= p.lastSample
 	p.lastSample, p.nextComparisonAt = sample, now+matchInterval
-	return rise, isCompared
+	return rise, isRise
 }
 
 func (p *peerDistance) addSample(now, sample time.Duration, isQueueingCommon bool) {

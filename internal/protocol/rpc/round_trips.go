@@ -24,11 +24,9 @@ type RoundTrips struct {
 	self        wire.NodeID
 	commonDelay commonDelayEstimator
 	jitter      jitterEstimator
-	// localPeers has the samples of the peers for which isLocal holds, and remotePeers the others.
-	allPeers, localPeers, remotePeers avoidableDelayEstimator
-	// localPingAt is the time of the last ping for localPeers.
-	localPingAt time.Duration
-	uplink      uplinkQueueDetector
+	// localPeers has the samples of the peers for which isLocal holds. localPingAt is the time of the last ping for it.
+	allPeers, localPeers avoidableDelayEstimator
+	localPingAt          time.Duration
 	// roster is sorted by ID.
 	roster []wire.Node
 	// peers has self, and the nodes that have answered a request.
@@ -80,7 +78,7 @@ func (r *RoundTrips) summarizeDistances(distances []time.Duration) distanceSumma
 func newRoundTrips(self wire.NodeID) RoundTrips {
 	return RoundTrips{
 		Excess:   hedging.Latency{Minimum: 15 * time.Millisecond, Maximum: maxExcessSample, DeviationCount: 4},
-		allPeers: newAvoidableDelayEstimator(), localPeers: newAvoidableDelayEstimator(), remotePeers: newAvoidableDelayEstimator(),
+		allPeers: newAvoidableDelayEstimator(), localPeers: newAvoidableDelayEstimator(),
 		self: self, siteCount: 1, peers: map[wire.NodeID]*peerDistance{self: {isMeasured: true}}, zones: map[string]distanceSummary{},
 	}
 }
@@ -223,9 +221,7 @@ func (r *RoundTrips) addSample(now time.Duration, peer wire.NodeID, sample time.
 		r.peers[peer] = state
 	}
 	previous := *state
-	rise, isCompared := state.compareWithLastSample(now, sample)
-	// A fall is no jitter, because it may only mean that the last request needed a handshake.
-	if isCompared && rise >= 0 {
+	if rise, isRise := state.compareWithLastSample(now, sample); isRise {
 		r.addJitterSample(now, rise)
 	}
 	if state.addSample(now, sample, r.isQueueingCommon()); !state.isMeasured && r.isTypicalOfZone(peer, sample) {
@@ -238,11 +234,6 @@ func (r *RoundTrips) addSample(now time.Duration, peer wire.NodeID, sample time.
 		r.allPeers.addSample(peer, now-sample, now, excess, r.Excess.GetBase())
 		if r.isLocal(peer) {
 			r.localPeers.addSample(peer, now-sample, now, excess, r.Excess.GetBase())
-		} else {
-			r.remotePeers.addSample(peer, now-sample, now, excess, r.Excess.GetBase())
-			if isCompared {
-				r.detectUplinkQueue(now, excess, -rise)
-			}
 		}
 	}
 	return state

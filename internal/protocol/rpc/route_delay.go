@@ -9,7 +9,6 @@ import (
 
 // Writes and maintenance yield to a queue on this node's own link. Two properties tell that from a longer route: it delays
 // the round trips to local peers too, and it empties now and then. See journal/bug-longer-route-stops-rotation.md.
-// A queue on the uplink of its zone or site lacks the first property, and needs an uplinkQueueDetector.
 const (
 	// routeDelayPeriod is long enough for a queue to empty once after writes and maintenance have yielded to it.
 	routeDelayPeriod = 2 * time.Second
@@ -56,12 +55,8 @@ func (r *RoundTrips) isLocal(peer wire.NodeID) bool {
 }
 
 // getAvoidableDelays returns the mean, and the delay that nearly all round trips have. Each is the lesser of that of all peers and
-// that of the local ones, because one of few local peers may have a queue of its own. While the uplink has a queue, they are
-// those of the remote peers, whose round trips pass both links.
+// that of the local ones, because one of few local peers may have a queue of its own.
 func (e *Endpoint) getAvoidableDelays() (mean, common time.Duration) {
-	if remote := &e.RoundTrip.remotePeers; e.hasUplinkQueue() {
-		return remote.delay.GetMean(), remote.commonDelay.roundTrip
-	}
 	all, local := &e.RoundTrip.allPeers, &e.RoundTrip.localPeers
 	if e.Clock.Now() >= local.sampledAt+localSampleLifetime {
 		local = all
