@@ -581,7 +581,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | An ID was reported as expired before the first floor was lowered | fixed | [expired-id-below-first-floor](bug-expired-id-below-first-floor.md) |
 | The command that `offboard` printed hid a node's old key | fixed | [exposure-ends-incomplete-offboarding](bug-exposure-ends-incomplete-offboarding.md) |
 | Fast overwrites dropped a shard's whole feed | fixed | [fast-overwrites-expire-feed](bug-fast-overwrites-expire-feed.md) |
-| The change feed made no progress with large values on a slow link | fixed | [feed-stalls-on-slow-link](bug-feed-stalls-on-slow-link.md) |
+| The change feed made no progress with large values on a slow link | open | [feed-stalls-on-slow-link](bug-feed-stalls-on-slow-link.md) |
 | Three nearly full disks cut the feed's retention | fixed | [few-low-disks-expire-feed](bug-few-low-disks-expire-feed.md) |
 | The final import omitted the creators of the previous release's provisional tokens | fixed | [final-import-omits-creators](bug-final-import-omits-creators.md) |
 | `import finish` checked no part with another token | fixed | [finish-by-another-token](bug-finish-by-another-token.md) |
@@ -659,6 +659,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Refused actions filled the disk with audit entries | fixed | [refused-actions-fill-disk](bug-refused-actions-fill-disk.md) |
 | A removal took one timeout for the loss of the feed | fixed | [removal-drops-feed](bug-removal-drops-feed.md) |
 | `node remove --lost-shard` was irreversible before any loss was listed | fixed | [removal-precedes-its-losses](bug-removal-precedes-its-losses.md) |
+| `node remove` named no cause if the system shard was lost | fixed | [removal-timeout-names-no-cause](bug-removal-timeout-names-no-cause.md) |
 | A restore that was completed without `--overwrite` ran again | fixed | [removed-overwrite-restores-again](bug-removed-overwrite-restores-again.md) |
 | A repeated restore, undo or import was a new job | fixed | [repeated-command-is-a-new-job](bug-repeated-command-is-a-new-job.md) |
 | A repeated `token import` spared tokens that it should have revoked | fixed | [repeated-import-spares-tokens](bug-repeated-import-spares-tokens.md) |
