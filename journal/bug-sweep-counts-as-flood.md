@@ -26,5 +26,6 @@ On 24 nodes with 20,000 keys and no flood, the sweep's 14.6 reads a second came 
 
 **Runs with the fix.** Four runs had 16 cores each, two at a time, and all were invalid. Seeds 201 and 202 had an A8 of 1.47 and 1.35 and missed no read, with lags of 121 and 203 ms on a machine that was 78% busy.
 Seeds 202 and 203 collapsed on a starved host, with lags of over 2 s, 155,057 and 165,482 misses of A1, and an A8 of 1.57 and 1.47.
+With all 32 cores, seed 201 had 1.19 and missed no read, but was invalid too, with a lag of 83 ms that was not traced.
 
 **Tests.** Three cases of `TestEachGateCanFail`: 45% beside a sweep passes, 55% fails, and missed reads explain no requests.
