@@ -2,18 +2,25 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 // sendSlowValue gives the stream's first key a value of size bytes, at rate bytes a second, and then serves all keys.
 func sendSlowValue(stream scriptedStream, size, rate int) {
-	for part := range slices.Chunk([]byte(formatChange(stream.request.URL.Query().Get("key"), 1, strings.Repeat("x", size))), rate) {
-		if stream.sendText(string(part)); !stream.sleep(time.Second) {
+	sendValueInParts(stream, size, rate, time.Second)
+}
+
+func sendValueInParts(stream scriptedStream, size, partSize int, interval time.Duration) {
+	for part := range slices.Chunk([]byte(formatChange(stream.request.URL.Query().Get("key"), 1, strings.Repeat("x", size))), partSize) {
+		if stream.sendText(string(part)); !stream.sleep(interval) {
 			return
 		}
 	}
@@ -62,5 +69,15 @@ func TestStreamLeavesASlowNodeWhileAnotherIsBusy(t *testing.T) {
 		if !waitForFirstKey(t, network, 10*time.Second) {
 			t.Error("the value has not arrived after 10 s")
 		}
+	})
+}
+
+func TestWatchAcceptsWholeTLSRecordsOnASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var violation error
+		if !waitForFirstKey(t, startStreams(t, 3, func(stream scriptedStream) { sendValueInParts(stream, 150_000, 16<<10, 5*time.Second) }), 5*time.Minute) {
+			violation = errors.New("a value that needs 50 s has not arrived after 5 minutes")
+		}
+		knownbug.ExpectFailure(t, "bug-watch-streams-share-slow-link", violation)
 	})
 }

@@ -742,6 +742,6 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | No client can write for 5 minutes after a waiver of the system shard | open | [waiver-stops-clients-writes](bug-waiver-stops-clients-writes.md) |
 | A watch fetched values that its follower had | fixed | [watch-fetches-known-values](bug-watch-fetches-known-values.md) |
 | A watch keeps a value that a waiver has lost | open | [watch-keeps-lost-value](bug-watch-keeps-lost-value.md) |
-| A watch on a slow link restarted its values without end | fixed | [watch-streams-share-slow-link](bug-watch-streams-share-slow-link.md) |
+| A watch on a slow link restarted its values without end | open | [watch-streams-share-slow-link](bug-watch-streams-share-slow-link.md) |
 | 32 watch streams block a browser's other requests at one HTTP/2 URL | fixed | [watches-fill-http2-connection](bug-watches-fill-http2-connection.md) |
 | One wrong clock deleted the feed's values | fixed | [wrong-clock-deletes-feed-values](bug-wrong-clock-deletes-feed-values.md) |

@@ -1,6 +1,6 @@
 # A watch on a slow link restarted its values without end
 
-Fixed. **Found by** an independent test of the clients, as a lead: `watch_streams_starve_each_other`. The previous release has it too.
+Fixed, except with TLS. **Found by** an independent test of the clients, as a lead: `watch_streams_starve_each_other`. The previous release has it too.
 
 **Symptom.** With two streams and a value of 100 KB in each, at 0.07 Mbit/s, no client got a value in 120 s. The status stayed `disconnected`.
 
@@ -17,5 +17,8 @@ Fixed. **Found by** an independent test of the clients, as a lead: `watch_stream
 The other option would keep a stream at a flooded node for as long as any other stream is busy.
 
 **Cost.** After three streams without a proof, a follower can stay at a node that sends only 1 KiB a second, until that node's first proof. Each large change on such a link first costs the failed streams.
+
+**Open.** TLS delivers only whole records, of up to 16 KiB, and a client waits at most 3 s for the next bytes. So a stream under about 5 KB/s still restarts its value, as the independent test `watch_over_tls_restarts_value` showed.
+A longer wait would also delay the departure from a blocked node, and smaller records were not tried. `TestWatchAcceptsWholeTLSRecordsOnASlowLink` is the expected failure.
 
 **Tests.** `TestTwoStreamsShareALinkThatSufficesForOne`, `TestStreamLeavesASlowNodeWhileAnotherIsBusy`, and one each in JavaScript and Python.

@@ -26,8 +26,12 @@ func TestGenerationSwitchIsRefusedWhileANodeRunsThePreviousProgram(t *testing.T)
 			t.Errorf("got %v, expected a refusal that names node 0", err)
 		}
 	}
-	f.ConfigureBackend(func() { f.Backend.ProgramFormats[0] = wire.SafetyFormat })
+	f.ConfigureBackend(func() { f.Backend.ProgramFormats[1] = wire.SafetyFormat - 1 })
+	if _, err := service.RecoverWithoutNodes(t.Context(), wire.Token{}, selection); !errors.Is(err, adminapi.ErrRefused) {
+		t.Errorf("with the previous program on every running node, got %v, expected a refusal", err)
+	}
+	f.ConfigureBackend(func() { f.Backend.ProgramFormats = nil })
 	if waived, err := service.RecoverWithoutNodes(t.Context(), wire.Token{}, selection); err != nil || len(waived.IDs) != 1 {
-		t.Errorf("after the upgrade of node 0, the waiver returned %v and error %v", waived, err)
+		t.Errorf("after the upgrade, the waiver returned %v and error %v", waived, err)
 	}
 }

@@ -2,6 +2,7 @@
 package fakebackend
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"reflect"
@@ -58,7 +59,7 @@ type Backend struct {
 	ConfirmationErrors map[api.TokenSource]error
 	// Every shard waits for AwaitedNodes, and UnreachableNodes give no report.
 	AwaitedNodes, UnreachableNodes []wire.NodeID
-	// ProgramFormats has the newest format in each node's report.
+	// ProgramFormats has the newest format in each node's report. The default is wire.FormatVersion.
 	ProgramFormats map[wire.NodeID]wire.Format
 	// CommandError and HasState are those of every diagnosis.
 	CommandError string
@@ -312,7 +313,7 @@ func (backend *Backend) CollectRecentNodeReports(done func([]api.ReportedNode, e
 		reported := api.ReportedNode{Node: node}
 		if !slices.Contains(backend.UnreachableNodes, node.ID) {
 			reported.Report = &wire.NodeReport{IsReady: backend.Status.IsReady, HasNewDisk: slices.Contains(backend.NewDiskNodes, node.ID)}
-			reported.Report.Formats.Newest = backend.ProgramFormats[node.ID]
+			reported.Report.Formats.Newest = cmp.Or(backend.ProgramFormats[node.ID], wire.FormatVersion)
 			reported.Report.IsRefilling = reported.Report.HasNewDisk && slices.Contains(backend.AwaitedNodes, node.ID)
 		}
 		nodes = append(nodes, reported)
