@@ -80,14 +80,6 @@ func requireGates(ids ...string) func(*Input) { return func(input *Input) { inpu
 
 func convertToFlood(input *Input) { input.Faults[0].Kind, input.Gates = FaultFlood, []string{"A8"} }
 
-// addSweepToFlood assigns the reads from 13 s to 23 s to the sweep, which explains 120 requests a second at each node, and applies edit to them.
-func addSweepToFlood(edit func(*history.Operation)) func(*Input) {
-	return combineEdits(convertToFlood, func(input *Input) { input.MinSuccessShare = 0 }, editSomeReads(0, keyCount, 13, 23, func(read *history.Operation) {
-		read.Phase = history.PhaseSweep
-		edit(read)
-	}))
-}
-
 // requireTimelyReads makes the reads of key 30 cold.
 func requireTimelyReads(input *Input) {
 	editSomeReads(30, 31, 0, runEnd, func(read *history.Operation) { read.Phase = history.PhaseColdLoad })(input)
@@ -165,9 +157,6 @@ func TestEachGateCanFail(t *testing.T) {
 		{name: "flood stays at its targets", rates: overloadNode(0, attackStart, attackEnd, 100_000), edit: convertToFlood},
 		{name: "flood raises the others by 45%", rates: overloadNode(-1, 13, 23, 250), edit: convertToFlood},
 		{name: "flood raises the others by 55%", rates: overloadNode(-1, 13, 23, 270), edit: convertToFlood, failed: []string{"A8"}},
-		{name: "flood raises the others by 45% beside a sweep", rates: overloadNode(-1, 13, 23, 370), edit: addSweepToFlood(func(*history.Operation) {})},
-		{name: "flood raises the others by 55% beside a sweep", rates: overloadNode(-1, 13, 23, 390), edit: addSweepToFlood(func(*history.Operation) {}), failed: []string{"A8"}},
-		{name: "missed reads of a sweep explain no requests", rates: overloadNode(-1, 13, 23, 270), edit: addSweepToFlood(setError), failed: []string{"A8"}},
 		{name: "no flood, burst or control", edit: requireGates("A8", "A9", "A10"), inconclusive: []string{"A8", "A9", "A10"}},
 		{name: "goodput of 82% of the ideal", edit: addBurst(2, 2, 15, 15.54)},
 		{name: "goodput of 78% of the ideal", edit: addBurst(2, 2, 15, 15.62), failed: []string{"A9"}},

@@ -4,12 +4,7 @@ import "slices"
 
 const maxFloodSpread, goalFloodSpread = 1.5, 1.2
 
-// requestsPerSweepRead counts the request of the client, that of its coordinator to a member, and one fetch. Barriers, hedges and
-// further fetches add more: without a flood, such a read cost 3.3 (journal/bug-sweep-counts-as-flood.md).
-const requestsPerSweepRead = 3
-
-// floodSecond compares the requests of the unattacked nodes in one second with the same nodes' baseline. The sweep runs only
-// during the attack, so requests leaves out requestsPerSweepRead for each node's share of its answered reads.
+// floodSecond compares the requests of the unattacked nodes in one second with the same nodes' baseline.
 type floodSecond struct {
 	requests, baselineRequests float64
 	hasFlood                   bool
@@ -22,8 +17,7 @@ func (e *evaluation) listFloodSeconds() []floodSecond {
 		baselineRate := divide(node.sumUnblocked(metricRequests, baseline), node.getUnblockedCoverage(baseline))
 		for second := range seconds {
 			if current := &node.seconds[second]; !current.isBlocked {
-				sweepRequests := requestsPerSweepRead * e.traffic.SweepReads[second] / float64(e.input.NodeCount)
-				seconds[second].requests += current.values[metricRequests] - sweepRequests*current.coverage
+				seconds[second].requests += current.values[metricRequests]
 				seconds[second].baselineRequests += baselineRate * current.coverage
 			}
 		}

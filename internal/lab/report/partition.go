@@ -43,7 +43,6 @@ func (c *trafficCounts) mergeCounts(other *trafficCounts) {
 		(*series).mergeSeries(*other.listSeries()[index])
 	}
 	addElements(c.FloodReads, other.FloodReads)
-	addElements(c.SweepReads, other.SweepReads)
 	addElements(c.Goodput, other.Goodput)
 	addElements(c.FineGoodput, other.FineGoodput)
 	for outcome, count := range other.Outcomes {

@@ -40,8 +40,6 @@ type trafficCounts struct {
 	Zones []zoneCounts
 	// FloodReads counts the attacker's reads that were answered, by second.
 	FloodReads []float64
-	// SweepReads counts the answered reads of the sweep, by second.
-	SweepReads []float64
 	// Goodput counts the legitimate reads and their retries that met their deadline, by the second of their answer.
 	Goodput []float64
 	// FineGoodput is Goodput with goodputBinsPerSecond elements for each second.
@@ -71,8 +69,8 @@ func (c *trafficCounts) listSeries() []**latencySeries {
 func countTraffic(input *Input, schedule *schedule) *trafficCounts {
 	counts := &trafficCounts{
 		FloodReads: make([]float64, schedule.secondCount), Goodput: make([]float64, schedule.secondCount),
-		FineGoodput: make([]float64, schedule.secondCount*goodputBinsPerSecond), SweepReads: make([]float64, schedule.secondCount),
-		Outcomes: map[string]int{}, oldKeyMisses: map[history.KeyIndex]int{},
+		FineGoodput: make([]float64, schedule.secondCount*goodputBinsPerSecond),
+		Outcomes:    map[string]int{}, oldKeyMisses: map[history.KeyIndex]int{},
 		ShardMisses: missesByShard{}, PostCutoffMisses: missesByStep{}, hasMissedKey: map[history.KeyIndex]bool{}, Zones: newZoneCounts(input, schedule),
 	}
 	for _, series := range counts.listSeries() {
@@ -125,9 +123,6 @@ func (c *trafficCounts) addOperation(input *Input, operation *history.Operation,
 	}
 	if c.AllReads.add(measured); measured.isMiss {
 		c.addMissedRead(input, operation.Key, measured.second)
-	}
-	if operation.Phase == history.PhaseSweep && !measured.isMiss {
-		c.SweepReads[measured.second]++
 	}
 	scheduled := getScheduledTime(operation)
 	if operation.Phase == history.PhaseColdLoad {

@@ -12,6 +12,8 @@ const (
 	slewLifetime = time.Millisecond
 	// slewReadingCount readings give one that no preemption or pause has interrupted.
 	slewReadingCount = 3
+	// A reading within exactReadingDuration needs no repetition, because timestamps have milliseconds.
+	exactReadingDuration = 50 * time.Microsecond
 )
 
 // GetSlew implements env.Clock. It is constant for a loop from New, and on a system without CLOCK_MONOTONIC_RAW.
@@ -30,6 +32,9 @@ func measureSlew(readMonotonic func() time.Duration, readHardware func() (time.D
 		hardwareTime, err := readHardware()
 		if duration := readMonotonic() - startedAt; err == nil && duration < shortestDuration {
 			slew, shortestDuration = startedAt-hardwareTime, duration
+		}
+		if shortestDuration <= exactReadingDuration {
+			break
 		}
 	}
 	return slew
