@@ -717,7 +717,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | After a planned move, the repetition of an import erased writes | fixed | [successor-forgets-job](bug-successor-forgets-job.md) |
 | A successor refused valid token IDs and imports | fixed | [successor-refuses-valid-tokens](bug-successor-refuses-valid-tokens.md) |
 | Three ways revived a revoked token in a successor | fixed | [successor-revives-revoked-tokens](bug-successor-revives-revoked-tokens.md) |
-| A8 counts the sweep as the flood's spread | fixed | [sweep-counts-as-flood](bug-sweep-counts-as-flood.md) |
+| A8 counts the sweep as the flood's spread | not fixed; in the harness only | [sweep-counts-as-flood](bug-sweep-counts-as-flood.md) |
 | A token with a prefix filled the catalog beyond `memory_limit` | open | [token-catalog-exceeds-memory-limit](bug-token-catalog-exceeds-memory-limit.md) |
 | Tokens escaped a running offboarding | fixed | [tokens-escape-running-offboarding](bug-tokens-escape-running-offboarding.md) |
 | `getIfChanged` returned an unchanged item behind a proxy | fixed | [unchanged-item-behind-proxy](bug-unchanged-item-behind-proxy.md) |
