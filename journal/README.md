@@ -719,6 +719,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Three ways revived a revoked token in a successor | fixed | [successor-revives-revoked-tokens](bug-successor-revives-revoked-tokens.md) |
 | A8 counts the sweep as the flood's spread | not fixed; in the harness only | [sweep-counts-as-flood](bug-sweep-counts-as-flood.md) |
 | A token with a prefix filled the catalog beyond `memory_limit` | open | [token-catalog-exceeds-memory-limit](bug-token-catalog-exceeds-memory-limit.md) |
+| An interrupted `token import` leaves open imports | open | [token-import-leaves-open-runs](bug-token-import-leaves-open-runs.md) |
 | Tokens escaped a running offboarding | fixed | [tokens-escape-running-offboarding](bug-tokens-escape-running-offboarding.md) |
 | `getIfChanged` returned an unchanged item behind a proxy | fixed | [unchanged-item-behind-proxy](bug-unchanged-item-behind-proxy.md) |
 | Copies that no command listed could hide an old disk | fixed | [uncommitted-sequence-hides-old-disk](bug-uncommitted-sequence-hides-old-disk.md) |

@@ -38,7 +38,7 @@ The script now finds 0 of 25, and `complete_until` is 6 to 12 ms before the writ
 | Use only the raw clock | Hardware that is wrong by 50 ppm would move the time by 4 s a day while measurements fail, and `GetSteadyTimestamp` always. |
 | Subtract the slew that no drift of the hardware explains | Chosen. It needs no message, and changes nothing below 500 ppm. |
 
-**Cost.** At most 3,000 system calls a second. A node whose clock is slewed at 8.3% measures every 6 s, and `complete_until` lagged by up to 1 s on a clock that was slowed at that rate.
+**Cost.** About 1,000 system calls a second at most, and up to three times that if readings are interrupted. A node whose clock is slewed at 8.3% measures every 6 s, and `complete_until` lagged by up to 1 s on a clock that was slowed at that rate.
 
 **What remains.** A node of the previous release still puts its own time into a cursor. A hardware clock that is over 500 ppm fast needs NTP's correction.
 

@@ -1,6 +1,6 @@
 # An interrupted `token import` leaves open imports
 
-Open. **Found by** an independent test of moves, `token_import_leaves_open_runs`. Planned moves have the same code, and since [a running cluster's file has its jobs](bug-forgotten-job.md#after-a-disaster), so has every move.
+Open. **Found by** an independent test of moves, `token_import_leaves_open_runs`. It shows since [a running cluster's file has its jobs](bug-forgotten-job.md#after-a-disaster).
 
 **Symptom.** A node was killed, or the majority paused, while the command recorded the predecessor's jobs. It retried and exited with 0, but `import status` then listed 12 to 51 open imports without an owner. No data was lost, and every repeated job was refused.
 
