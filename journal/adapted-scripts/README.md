@@ -1,17 +1,18 @@
 # Running the reproduction scripts
 
-`run_scripts.py` copies the audit, and applies the patches of [the independent checks](../independent-check-18.md) and then those of this directory.
+`run_scripts.py` copies the audit, and applies the patches of [the independent checks](../independent-check-18.md), including [the last ones](../independent-check-19.patch), and then those of this directory.
 It builds a checkout's HEAD and three earlier releases, and runs each script in its own network, PID and mount namespace.
 
 ```sh
 journal/adapted-scripts/run_scripts.py . --audit ../shared --work-directory /tmp/script-run --jobs 64 --repeat-jobs 4
 ```
 
-It needs root, the programs of `.ci/run`, and Debian's `nftables`, `iproute2`, `haproxy`, `strace`, `e2fsprogs`, `libfaketime` and `libxxhash0`.
+It needs root, the programs of `.ci/run`, and Debian's `nftables`, `iproute2`, `haproxy`, `strace`, `e2fsprogs`, `libfaketime`, `libxxhash0` and `firefox-esr`.
+`goaway_ends_httpx_watches` needs an interpreter with `httpx` and `h2` in `PYTHON`. `node_http2_watches_check` uses HTTP/2 only with Node.js 26 in `NODE`.
 Each run's log and `results.tsv` are in `logs/run/` of the work directory. `--reuse --filter PATTERN --name NAME` repeats some runs without a build, and `--control` leaves out their triggers.
 
 A script exits with 1 if its bug shows, and with 2 if its schedule did not complete, which is no pass.
-`correction_check` and `resumed_machine_applies_copy_twice` take 22 minutes, because they wait for the expiry of write IDs. No other takes 8.
+`correction_check`, `future_result_eviction_check` and `resumed_machine_applies_copy_twice` take 22 minutes, because they wait for the expiry of write IDs. No other takes 8.
 
 | Column of `expected.tsv` | Meaning |
 |---|---|
@@ -45,3 +46,19 @@ The earlier ones have their verdicts in [the checks of format 8](../independent-
 | `probe_write_delay` | It creates its token with a flag that exists. | Not run | As strict |
 
 In 3 of 18 runs of `move_history.py --archive --faults`, the first restore announced that wait, and exited with 0 after it. The longer history takes minutes to check: on a busy machine, two passed after 514 and 563 s, and the third was still checking at 600 s.
+
+## Adaptations at 6c95f030
+
+Each follows a fix that is a documented refusal, wait or message, and exits with 0. The three with a waiver and `compaction_blocks_final_import` still exit with 1 at 4ad8c08a.
+Their controls pass, and so does that of `jobs_block_token_import`. No change has an independent verdict.
+
+| Script | Change |
+|---|---|
+| `waiver_in_mixed_cluster_loses_later_writes`, `waiver_in_mixed_cluster_stops_reads` | After the refusal, which must name only node 0, that node restarts with the new program. The final checks are the same. |
+| `waiver_order_check` | The same for the named nodes. After a rollback, the new command line must refuse the acknowledgement, and the previous one makes it. |
+| `removal_times_out` | A timeout is accepted if the error names shard 0. Its row no longer permits exit code 1. |
+| `compaction_blocks_final_import` | It detects the compaction by the advice of `--keep-token`, because the dry run no longer fails. It also requires that compaction, and that the genuine and a kept token write. |
+| `jobs_block_token_import` | Both imports must exit with 0, within 340 s if the first announces its wait and otherwise within 60 s. The publisher's write must get 200. |
+
+`record_recovery_history` now waits 8 s before its fourth acknowledgement, which is looser by that time. An acknowledgement within 1.5 s of the waived node's restart exited with 0, and the shard was diverged again, in 4 of 4 runs that logged it.
+A fifth reopened it in all 3 that tried. With the wait, the fourth sufficed in 2 of 2. No history had a lost write or a stale read.

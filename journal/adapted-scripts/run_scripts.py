@@ -109,9 +109,12 @@ def prepare_programs(checkout, work_directory):
     run_shell("go build -o bin/moveload ../shared/audit/format-8/successors/move_load.go", clone)
     watch_directory = recreate_directory(work_directory / "build-watches")
     (watch_directory / "old").symlink_to(work_directory / "releases" / PREVIOUS_RELEASE)
-    follower_source = shlex.quote(str(work_directory / "shared/audit/format-8/watches/watch_follower.go"))
     for age, tree in ("new", clone), ("old", watch_directory / "old"):
-        run_shell(f"go build -o {shlex.quote(str(watch_directory))}/follower-{age} {follower_source}", tree)
+        (watch_directory / f"js-{age}").symlink_to(tree / "sdk/js/dist")
+        for name, path in ("follower", "watches/watch_follower.go"), ("go", "feeds-watches/history_driver.go"):
+            output_path = watch_directory / f"{name}-{age}"
+            source_path = work_directory / "shared/audit/format-8" / path
+            run_shell(shlex.join(["go", "build", "-o", str(output_path), str(source_path)]), tree)
     # Installing these packages would also start their servers.
     if not (work_directory / "proxies/usr").exists():
         command = f"apt-get -qq download {' '.join(PROXY_PACKAGES)}; for path in *.deb; do dpkg-deb -x $path .; done"
@@ -144,6 +147,7 @@ def build_environment(work_directory):
         "JS_CLIENT": work_directory / "checkout/sdk/js/dist/index.js",
         "PLAYBOOK_DIRECTORY": work_directory / "checkout/deploy/ansible",
         "AUDIT_PROXY": work_directory / "auditproxy",
+        "DRIVERS": work_directory / "build-watches",
         "PROXY_ROOT": work_directory / "proxies",
         "PYTHONPATH": ":".join(map(str, module_directories)),
         "PYTHONDONTWRITEBYTECODE": 1,
