@@ -8,7 +8,7 @@ Recorded histories cover [watches, the feed and the upgrade under faults](indepe
 
 [The runs on busy links](busy-links.md) and [the checks of those changes](independent-check-17.md) follow these design decisions: [barrier budget](barrier-budget.md), [bulk window](bulk-window.md), [delegation limits](delegation-limits.md), [overload report](overload-report.md), [range spans](range-spans.md), [token lineage rule](token-lineage-rule.md), [value offload worker](value-offload-worker.md), [write fan out](write-fan-out.md), [write id horizon](write-id-horizon.md).
 
-[The checks of the fixes for memory, jobs, small clusters and clocks](independent-check-18.md) list what no test has run. [The race detector](race-detector.md) runs in CI.
+[The checks of the fixes for memory, jobs, small clusters and clocks](independent-check-18.md) precede [the last checks](independent-check-19.md). [The race detector](race-detector.md) runs in CI.
 
 [Where the time goes](where-the-time-goes.md) divides the time of machines and reads at the full size, and [the handover of load](load-handover.md) keeps its generators on schedule.
 
@@ -537,6 +537,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 
 | Find | State | File |
 |---|---|---|
+| A shard closes again after its divergence was acknowledged | open | [acknowledged-shard-closes-again](bug-acknowledged-shard-closes-again.md) |
 | A watch was current before an added key's state | fixed | [added-key-is-current](bug-added-key-is-current.md) |
 | A restore that added `--overwrite` restored nothing | fixed | [added-overwrite-restores-nothing](bug-added-overwrite-restores-nothing.md) |
 | One administrative request exceeded `memory_limit` | fixed | [admin-request-exceeds-memory-limit](bug-admin-request-exceeds-memory-limit.md) |
@@ -652,6 +653,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Python's large transfers failed on slow links | fixed | [python-large-transfers](bug-python-large-transfers.md) |
 | The thread limit ended a Python watch | fixed | [python-thread-limit](bug-python-thread-limit.md) |
 | The Python client waited for one slow or lost transfer | open | [python-waits-for-one-transfer](bug-python-waits-for-one-transfer.md) |
+| A read can fail just after `restore --shard` | open | [reads-fail-just-after-shard-restore](bug-reads-fail-just-after-shard-restore.md) |
 | Reads miss their latency targets at the onset of a block | open | [reads-miss-latency-targets](bug-reads-miss-latency-targets.md) |
 | The key removal kept a stolen key, and the shell recipe signed changed text | fixed | [recipes-accept-bad-input](bug-recipes-accept-bad-input.md) |
 | The recipes lost corrections, signed invalid JSON and refused a successor | fixed | [recipes-lose-corrections](bug-recipes-lose-corrections.md) |
