@@ -6,4 +6,4 @@ Open. **Found by** the last run of the scripts, `record_recovery_history`. 4ad8c
 
 **Probable cause,** not traced. The acknowledgement precedes that node's [second report](generation-switch.md).
 
-**Test.** None. No fix was tried.
+**Test.** None. The simulator did not show it with the node down at the acknowledgement, with a restart up to 2 s before it, or with a crash just after the first report. No fix was tried.

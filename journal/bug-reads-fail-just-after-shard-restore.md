@@ -2,8 +2,8 @@
 
 Open. **Found by** the last run of the scripts, `reset_history --lagging --power-loss`.
 
-**Symptom.** Within about 1 s of the restore's exit with 0, one key got `shard_down`, in 2 of 5 runs, and in 2 of 6 at 4ad8c08a.
+**Symptom.** Within about 1 s of the restore's exit with 0, one key was unreadable, in 2 of 5 runs, and in 2 of 6 at 4ad8c08a.
 
-**Cause.** Not traced.
+**Probable cause.** Three of those four logs have `shard_down`. A node's breaker stays open for 2 s after its last unanswered read, and refuses other reads while one probes the shard.
 
-**Test.** None. No fix was tried.
+**Test.** `TestConcurrentReadsSucceedJustAfterAnOutageOfTheirShard` is the expected failure, after an ordinary outage. No fix was tried.
